@@ -109,9 +109,9 @@ std::string expand_walls(const Visibility& visibility) {
   return line + (is_widened ? format_json(widen_wall_conditions(parse_json(text).value_or(nullptr))) : text);
 }
 
-Result<Filter> parse_expanded_filter(std::string_view text) {
+Result<Filter> parse_expanded_filter(std::string_view text, AmbiguousMatches ambiguous_matches) {
   const ExpandedWallSource source;
-  return parse_filter_text(text, &source);
+  return parse_filter_text(text, &source, ambiguous_matches);
 }
 
 }  // namespace driftless

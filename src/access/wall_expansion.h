@@ -9,6 +9,7 @@ namespace driftless {
 // Returns a filter that holds the walls which exclude the viewer.
 std::string expand_walls(const Visibility& visibility);
 // parse_filter_text() for a text that may have such a part. Thread-safe.
-[[nodiscard]] Result<Filter> parse_expanded_filter(std::string_view text);
+[[nodiscard]] Result<Filter> parse_expanded_filter(
+    std::string_view text, AmbiguousMatches ambiguous_matches = AmbiguousMatches::kSkippable);
 
 }  // namespace driftless

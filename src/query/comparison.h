@@ -10,10 +10,13 @@
 
 namespace driftless {
 
-// Both lists are unsorted, and may hold empty intervals.
+// The lists are unsorted, and may hold empty intervals.
 struct Comparison {
   std::vector<AttributeInterval> accepted;
   std::vector<AttributeInterval> undecided;  // Values for which the answer would be a guess.
+  // Values that another reading of a bound would decide differently. They are undecided too, except in
+  // a wall, but may be in `accepted`.
+  std::vector<AttributeInterval> ambiguous;
 };
 
 // Adds the values that equal operand, which is a string, number or boolean. Fails if operand does not fit the

@@ -82,6 +82,19 @@ void normalize_intervals(Condition& condition) {
       subtract_intervals(merge_intervals(std::move(condition.undecided_intervals)), condition.intervals);
 }
 
+void add_ambiguous_intervals(Condition& condition, Intervals ambiguous, bool skips_undecided,
+                             AmbiguousMatches ambiguous_matches) {
+  ambiguous = merge_intervals(std::move(ambiguous));
+  if (skips_undecided && ambiguous_matches == AmbiguousMatches::kSkippable) {
+    condition.intervals = subtract_intervals(std::move(condition.intervals), ambiguous);
+    return;
+  }
+  const Intervals skipped =
+      skips_undecided ? subtract_intervals(ambiguous, condition.intervals) : Intervals();
+  append_intervals(condition.undecided_intervals, subtract_intervals(std::move(ambiguous), skipped));
+  condition.undecided_intervals = merge_intervals(std::move(condition.undecided_intervals));
+}
+
 TextMatch select_match(std::string_view operator_name) {
   return operator_name.ends_with("_folded") ? TextMatch::kFolded : TextMatch::kCanonical;
 }
@@ -108,7 +121,9 @@ struct ConditionContext {
 
 class FilterBuilder {
  public:
-  explicit FilterBuilder(bool is_from_client) : is_from_client_(is_from_client) {}
+  explicit FilterBuilder(bool is_from_client,
+                         AmbiguousMatches ambiguous_matches = AmbiguousMatches::kSkippable)
+      : is_from_client_(is_from_client), ambiguous_matches_(ambiguous_matches) {}
 
   Result<Filter> build_filter(const json::value& value) && {
     for (const json::value& object : view_elements(value)) {
@@ -229,6 +244,11 @@ class FilterBuilder {
                                                                                : DocumentValues::kStored;
     Condition added{fields, add_document_intervals(fields, std::move(comparison.accepted), values),
                     is_negated, std::move(comparison.undecided)};
+    normalize_intervals(added);
+    if (!context.is_wall && !comparison.ambiguous.empty()) {
+      add_ambiguous_intervals(added, std::move(comparison.ambiguous), context.skips_undecided,
+                              ambiguous_matches_);
+    }
     added.is_declared =
         !added.undecided_intervals.empty() && context.type.get_kind() != FieldKind::kUndeclared;
     if (!is_negated) {
@@ -244,7 +264,6 @@ class FilterBuilder {
 
   // Two requirements cannot be intersected, because different elements of a list may satisfy them.
   void add_requirement(Condition added) {
-    normalize_intervals(added);
     std::vector<Condition>& requirements = requirements_[added.fields];
     if (std::ranges::none_of(requirements,
                              [&](const Condition& other) { return is_redundant(added, other); })) {
@@ -265,6 +284,7 @@ class FilterBuilder {
   }
 
   bool is_from_client_;
+  AmbiguousMatches ambiguous_matches_;
   size_t value_count_ = 0;
   size_t requirement_count_ = 0;
   // Both by Condition::fields.
@@ -282,6 +302,10 @@ bool Condition::matches_attribute(std::string_view attribute) const {
   return find_interval(intervals, attribute) != nullptr;
 }
 
+Intervals Condition::list_decided_intervals() const {
+  return subtract_intervals(intervals, undecided_intervals);
+}
+
 Filter select_undecided_passages(Filter filter, const Condition& condition) {
   // A negated condition accepts its undecided values as it is.
   for (Condition& other : filter.conditions) {
@@ -290,7 +314,7 @@ Filter select_undecided_passages(Filter filter, const Condition& condition) {
     normalize_intervals(other);
   }
   filter.conditions.push_back({condition.fields, condition.undecided_intervals});
-  filter.conditions.push_back({condition.fields, condition.intervals, /*negated=*/true});
+  filter.conditions.push_back({condition.fields, condition.list_decided_intervals(), /*negated=*/true});
   return filter;
 }
 
@@ -336,21 +360,23 @@ Result<Filter> parse_filter(const json::value& value) {
   return FilterBuilder(/*is_from_client=*/true).build_filter(value);
 }
 
-Result<Filter> parse_filter_text(std::string_view text, const RestrictionSource* source) {
+Result<Filter> parse_filter_text(std::string_view text, const RestrictionSource* source,
+                                 AmbiguousMatches ambiguous_matches) {
   if (const std::string_view line = detach_restriction_line(text); !line.empty()) {
     if (source == nullptr) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the filter refers to walls that are not available here");
     }
-    return parse_filter_text(text).and_then([&](Filter filter) {
+    return parse_filter_text(text, nullptr, ambiguous_matches).and_then([&](Filter filter) {
       return source->add_restriction(line, filter).map([&] { return std::move(filter); });
     });
   }
   if (text.empty()) {
     return {};
   }
-  return parse_json(text).and_then(
-      [](const json::value& value) { return FilterBuilder(/*is_from_client=*/false).build_filter(value); });
+  return parse_json(text).and_then([&](const json::value& value) {
+    return FilterBuilder(/*is_from_client=*/false, ambiguous_matches).build_filter(value);
+  });
 }
 
 std::string combine_filters(std::string_view first, std::string_view second) {

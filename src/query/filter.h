@@ -42,13 +42,15 @@ struct Condition {
   std::vector<AttributeInterval> intervals;  // Sorted and disjoint.
   bool negated = false;
   // The values that may or may not belong to `intervals`. A search or a selection fails if a passage has one
-  // of them and none in `intervals`, unless another condition rules it out. Sorted and disjoint.
+  // of them and none in list_decided_intervals(), unless another condition rules it out. Sorted and disjoint.
+  // They overlap `intervals` only where a bound has two readings.
   std::vector<AttributeInterval> undecided_intervals;
   bool is_declared = false;  // Then only partial dates are undecided.
   // If set, it alone decides. The other members then describe a condition that every passage satisfies.
   std::shared_ptr<const Restriction> restriction;
 
   bool matches(std::span<const FieldAttributes> passage_fields) const;
+  std::vector<AttributeInterval> list_decided_intervals() const;
   bool matches_attribute(std::string_view attribute) const;
   bool operator==(const Condition&) const = default;
 };
@@ -79,11 +81,16 @@ boost::json::value widen_wall_conditions(boost::json::value filter);
 // field, drops conditions that others imply, and enforces the limits on values and conditions.
 [[nodiscard]] Result<Filter> parse_filter(const boost::json::value& value);
 
+// Whether kSkipOperator leaves out a value that matches under only one reading of a bound. In a log entry of
+// cluster version 1 it matches, and a request fails on it.
+enum class AmbiguousMatches : uint8_t { kSkippable, kKept };
+
 // Parses JSON text, which is how filters travel between processes. Empty text accepts all. It enforces no
 // limits, because the text is a conjunction of filters that were accepted earlier.
 // A text with a restriction line (see restriction.h) needs source.
-[[nodiscard]] Result<Filter> parse_filter_text(std::string_view text,
-                                               const RestrictionSource* source = nullptr);
+[[nodiscard]] Result<Filter> parse_filter_text(
+    std::string_view text, const RestrictionSource* source = nullptr,
+    AmbiguousMatches ambiguous_matches = AmbiguousMatches::kSkippable);
 
 // Returns the conjunction of two texts, each of which is empty or compact JSON. One of them may begin with a
 // restriction line.

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "common/json.h"
+#include "query/ambiguous_bounds.h"
 #include "query/typed_intervals.h"
 #include "schema/type_suggestion.h"
 
@@ -49,6 +50,7 @@ Result<Comparison> compare_undeclared_values(std::string_view field, std::span<c
   bool has_numbers = true;
   bool has_times = true;
   bool has_year_bound = false;
+  bool has_unusual_year = false;
   for (const Bound& bound : bounds) {
     const Scalar operand(*bound.operand);
     // With a decimal point, 2000.0 is no year.
@@ -57,6 +59,7 @@ Result<Comparison> compare_undeclared_values(std::string_view field, std::span<c
     has_numbers &= operand.number.has_value();
     has_times &= date.has_value();
     has_year_bound |= year && is_usual_year(*year) && year != 9999;
+    has_unusual_year |= year && !is_usual_year(*year);
     if (!has_numbers && !has_times) {
       return make_bound_error(field, bound);
     }
@@ -73,6 +76,12 @@ Result<Comparison> compare_undeclared_values(std::string_view field, std::span<c
   };
   refuse_types({kNumberString, kTextWithDigit});
   has_times ? add_dates(comparison, std::nullopt, times) : refuse_types({kDay, kMonth});
+  if (has_numbers && (has_unusual_year || !has_year_bound)) {
+    comparison.ambiguous = comparison.accepted;
+  }
+  if (has_numbers) {
+    std::ranges::move(list_ambiguous_numbers(bounds), std::back_inserter(comparison.ambiguous));
+  }
   has_numbers ? add_numbers(comparison.accepted, {kFourDigitNumber}, numbers)
               : add_years(comparison, {kFourDigitNumber}, times);
   has_numbers && !has_year_bound ? add_numbers(comparison.accepted, {kNumber}, numbers)

@@ -36,7 +36,8 @@ std::string explain_value(const Condition& condition, const FieldAttributes& fie
   const bool compares_dates = std::ranges::any_of(condition.intervals, [](const AttributeInterval& interval) {
     return interval.begin.starts_with(to_underlying(kDay));
   });
-  if (condition.is_declared || (compares_dates && (type == kMonth || type == kFourDigitNumber))) {
+  if (condition.is_declared || (compares_dates && (type == kMonth || type == kFourDigitNumber) &&
+                                !condition.matches_attribute(attribute))) {
     return fmt::format(
         "{}, a month or a year of which the condition covers only a part. Use bounds that cover all "
         "or none of it{}",
@@ -69,19 +70,22 @@ std::string explain_value(const Condition& condition, const FieldAttributes& fie
 
 Status check_condition_is_decided(const Condition& condition, std::string_view id,
                                   std::span<const FieldAttributes> fields) {
-  if (condition.matches(fields) != condition.negated) {
+  const Condition is_undecided{condition.fields, condition.undecided_intervals};
+  if (!is_undecided.matches(fields) ||
+      Condition{condition.fields, condition.list_decided_intervals()}.matches(fields)) {
     return {};
   }
-  const Condition is_undecided{condition.fields, condition.undecided_intervals};
   for (const FieldAttributes& field : fields) {
     for (const std::string& attribute : field.attributes) {
       if (condition.fields.contains(field.field) && is_undecided.matches_attribute(attribute)) {
-        return make_error(
-            ErrorCode::kInvalidArgument,
-            "the filter on {0} meets passage \"{1}\", whose {0} is {2}. To leave out such passages, "
-            "set {3} (--skip-unreadable)",
-            abbreviate_text(get_field_name(field.field), 80), id, explain_value(condition, field, attribute),
-            kSkipOperator);
+        const std::string remedy =
+            condition.matches_attribute(attribute)
+                ? "If the bounds are amounts, write them with a decimal point, such as 1000.0"
+                : fmt::format("To leave out such passages, set {} (--skip-unreadable)", kSkipOperator);
+        return make_error(ErrorCode::kInvalidArgument,
+                          "the filter on {0} meets passage \"{1}\", whose {0} is {2}. {3}",
+                          abbreviate_text(get_field_name(field.field), 80), id,
+                          explain_value(condition, field, attribute), remedy);
       }
     }
   }

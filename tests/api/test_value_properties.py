@@ -202,7 +202,13 @@ def test_a_range_matches_the_readable_dates_in_it(admin, seed):
                 }
                 expected = {value for value, outcome in outcomes.items() if outcome == {True}}
                 undecided = [index for index, value in enumerate(values) if len(outcomes[value.text]) == 2]
-                passages = admin.list_passages({field: {name: text}, "index": {"none_of": undecided}})
+                range_filter = {field: {name: text}, "index": {"none_of": undecided}}
+                # In an undeclared field, such a bound is as likely an amount, which no date matches.
+                is_amount = pattern == "%Y" and seed % 2 == 0 and not 1800 <= bound.year <= 2199
+                if is_amount and any(isinstance(value, str) for value in expected):
+                    admin.send_request("POST", "/v1/count", {"filter": range_filter}).expect_error(400)
+                    continue
+                passages = admin.list_passages(range_filter)
                 assert {passage["metadata"][field] for passage in passages} == expected, (name, text)
                 for index in undecided:
                     body = {"filter": {field: {name: text}, "index": index}}

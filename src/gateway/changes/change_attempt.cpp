@@ -112,7 +112,7 @@ Result<uint64_t> ChangeAttempt::get_result() const {
   if (has_skipped_matches_) {
     return make_error(code,
                       "the request has changed {} passages, and has left other matches, because it was "
-                      "interrupted before later writes, because their new metadata is refused, or because "
+                      "interrupted before later writes, because their metadata is refused, or because "
                       "a text of their document has no intact copy: check the "
                       "remaining matches, and send a request with a new Idempotency-Key to change them",
                       passage_count_);

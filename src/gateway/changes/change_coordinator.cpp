@@ -32,6 +32,7 @@ ChangeCoordinator::ChangeCoordinator(const GatewayContext& context, const ApiReq
     return;
   }
   definition_.set_awaits_declarations(true);
+  definition_.set_skips_undecided_values(true);
   if (request.caller.audit && !request.caller.key_name.empty()) {
     proto::FilterChangeOrigin& origin = *definition_.mutable_origin();
     origin.set_key_name(request.caller.key_name);

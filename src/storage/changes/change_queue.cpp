@@ -24,7 +24,10 @@ struct EvaluatedMetadata {
 EvaluatedMetadata evaluate_metadata(const ChangeRule& rule, std::string_view id, std::string_view metadata,
                                     const MetadataCheck& check) {
   EvaluatedMetadata evaluated{.metadata = metadata, .is_match = rule.matches_passage(id, metadata)};
-  if (evaluated.is_match && rule.is_update()) {
+  if (const Status status = evaluated.is_match ? rule.check_match_is_decided(id, metadata) : Status();
+      !status) {
+    evaluated.updated_metadata = tl::unexpected(status.error());
+  } else if (evaluated.is_match && rule.is_update()) {
     evaluated.updated_metadata = rule.update_metadata(id, metadata, check);
   }
   return evaluated;

@@ -7,6 +7,7 @@
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
+#include "query/undecided_values.h"
 #include "schema/document_attributes.h"
 #include "schema/passage.h"
 
@@ -20,8 +21,11 @@ namespace {
 // than hashing it. Thread-safe.
 class LongFilterCache {
  public:
-  Result<std::shared_ptr<const Filter>> parse_filter(const std::string& text) {
-    const std::string digest = text.size() > kMaxInlineFilterBytes ? compute_sha256(text) : "";
+  Result<std::shared_ptr<const Filter>> parse_filter(const std::string& text,
+                                                     AmbiguousMatches ambiguous_matches) {
+    const std::string digest = text.size() > kMaxInlineFilterBytes
+                                   ? compute_sha256(text) + static_cast<char>(ambiguous_matches)
+                                   : "";
     if (const MutexLock lock(mutex_); !digest.empty()) {
       for (const auto& [known_digest, filter] : filters_) {
         if (known_digest == digest) {
@@ -29,7 +33,7 @@ class LongFilterCache {
         }
       }
     }
-    return parse_expanded_filter(text).map([&](Filter parsed) {
+    return parse_expanded_filter(text, ambiguous_matches).map([&](Filter parsed) {
       auto filter = std::make_shared<const Filter>(std::move(parsed));
       if (const MutexLock lock(mutex_); !digest.empty()) {
         filters_.emplace_front(digest, filter);
@@ -50,7 +54,9 @@ class LongFilterCache {
 
 Result<ChangeRulePointer> ChangeRule::parse(const proto::FilterChangeDefinition& definition) {
   static LongFilterCache cache;
-  Result<std::shared_ptr<const Filter>> filter = cache.parse_filter(definition.filter());
+  Result<std::shared_ptr<const Filter>> filter = cache.parse_filter(
+      definition.filter(),
+      definition.skips_undecided_values() ? AmbiguousMatches::kSkippable : AmbiguousMatches::kKept);
   DRIFTLESS_RETURN_IF_ERROR(filter);
   if (definition.operation_case() == proto::FilterChangeDefinition::OPERATION_NOT_SET) {
     return make_error(ErrorCode::kInvalidArgument, "a change by filter is neither an update nor a delete");
@@ -61,6 +67,12 @@ Result<ChangeRulePointer> ChangeRule::parse(const proto::FilterChangeDefinition&
   rule->is_update_ = definition.has_update();
   rule->reports_ids_ = definition.reports_ids();
   rule->awaits_declarations_ = definition.awaits_declarations();
+  for (const Condition& condition : rule->filter_->conditions) {
+    if (definition.skips_undecided_values() && !condition.undecided_intervals.empty() &&
+        (condition.negated || condition.list_decided_intervals() != condition.intervals)) {
+      rule->guessing_conditions_.push_back(&condition);
+    }
+  }
   rule->assignments_ = parse_metadata(definition.update().assignments());
   for (const json::key_value_pair& assignment : rule->assignments_) {
     rule->changed_fields_.insert(encode_field(assignment.key()));
@@ -79,6 +91,17 @@ bool ChangeRule::matches_passage(std::string_view id, std::string_view metadata)
     }
   }
   return filter_->matches(extract_passage_attributes(id, metadata));
+}
+
+Status ChangeRule::check_match_is_decided(std::string_view id, std::string_view metadata) const {
+  if (guessing_conditions_.empty()) {
+    return {};
+  }
+  const std::vector<FieldAttributes> fields = extract_passage_attributes(id, metadata);
+  for (const Condition* condition : guessing_conditions_) {
+    DRIFTLESS_RETURN_IF_ERROR(check_condition_is_decided(*condition, id, fields));
+  }
+  return {};
 }
 
 Result<std::string> ChangeRule::update_metadata(std::string_view id, std::string_view metadata,

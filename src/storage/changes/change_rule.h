@@ -19,6 +19,8 @@ class ChangeRule {
       const proto::FilterChangeDefinition& definition);
 
   bool matches_passage(std::string_view id, std::string_view metadata) const;
+  // Fails if a match rests on a value that the filter cannot decide, which was written after the survey.
+  [[nodiscard]] Status check_match_is_decided(std::string_view id, std::string_view metadata) const;
   // Returns the new metadata of an update's match, in the form of Passage::metadata. Fails if that exceeds
   // kMaxMetadataBytes, or does not pass check.
   [[nodiscard]] Result<std::string> update_metadata(std::string_view id, std::string_view metadata,
@@ -33,6 +35,7 @@ class ChangeRule {
 
  private:
   std::shared_ptr<const Filter> filter_;
+  std::vector<const Condition*> guessing_conditions_;  // Those of filter_ that accept an undecided value.
   std::string document_id_;
   bool is_update_ = false;
   bool reports_ids_ = false;

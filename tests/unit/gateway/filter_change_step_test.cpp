@@ -142,5 +142,25 @@ TEST_F(FilterChangeStepTest, update_waits_for_a_pending_declaration_and_skips_no
   EXPECT_FALSE(get_progress().has_skipped_matches());
 }
 
+TEST_F(FilterChangeStepTest, delete_skips_a_value_that_its_filter_cannot_decide) {
+  for (const auto& [id, signed_value] : {std::pair{"undecided", "01/03/2024"}, {"decided", "2023-03-01"}}) {
+    proto::LogRecord put = make_put(id);
+    put.mutable_write()->mutable_mutations(0)->set_metadata(
+        fmt::format(R"({{"signed":"{}"}})", signed_value));
+    ASSERT_FALSE(shard_.apply_record(put, cache_));
+  }
+  proto::LogRecord record;
+  record.mutable_filter_change()->set_change_id("first");
+  auto& definition = *record.mutable_filter_change()->mutable_start()->mutable_definition();
+  definition.set_filter(R"({"signed":{"none_of":2024}})");
+  definition.mutable_removal();
+  definition.set_skips_undecided_values(true);
+  ASSERT_FALSE(shard_.apply_record(record, cache_));
+  ASSERT_TRUE(apply_step(plan_next_step()));
+  ASSERT_EQ(shard_.get_records().size(), 1U);
+  EXPECT_TRUE(shard_.get_records().contains("undecided"));
+  EXPECT_TRUE(get_progress().has_skipped_matches());
+}
+
 }  // namespace
 }  // namespace driftless

@@ -1,0 +1,37 @@
+# Bug 106: a range deleted passages that matched only one reading of its bound
+
+## Found by
+
+An independent tester (a model).
+
+## How it showed
+
+`{"amount": {"gte": 1000, "lt": 5000}}` deleted a passage whose amount was a date. `signed<202406` deleted one of the year 2025.
+
+## Cause
+
+Any four digits were also read as a year, and six or eight digits only as an amount.
+
+## Fix
+
+A condition now also lists the stored values that the other reading would decide differently, and a request that meets one gets the 400 of an undecided value. For a bound without separators, those are found by binary
+search in each ascending sequence of numeric dates: the years, the months and days with the year first, and each month or day with the year last.
+
+Walls ignore that list, so none shows more or less, and they keep their version of the value rules. `skip_unreadable` leaves such values out. In a logged filter it does so only with a new field,
+since replicas of two releases must apply an entry alike. Until the finalization, an update or delete that would skip such a match gets the 400 instead.
+
+The first version never let `skip_unreadable` leave out a match, which needed no field. An existing test of lists showed that this broke the documented remedy.
+
+Rejected options:
+
+- Refusing every bound that may be a date. `amount<102000` and `signed>=20240101` would fail on data that both readings decide alike.
+- Reading bounds of the year 9999, such as `99999`, as months. Those are common amounts.
+- A new version of the value rules in the filter's text. It would have waited for the finalization, and changed every stored copy of a filter.
+
+## Cost
+
+A range such as `amount<12000`, which may be January 2000, now fails on a stored `2000` until the field is declared or the bound is `12000.0`. A sequence is one interval of numbers, so a value such as `202413` between two ambiguous ones is refused too.
+
+## Tests
+
+`tests/api/test_ambiguous_bounds.py`. `test_a_range_matches_the_readable_dates_in_it` expected a bound such as 9998 to match undeclared dates, against the manual, and now expects the 400.

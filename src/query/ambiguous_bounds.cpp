@@ -1,0 +1,153 @@
+#include "query/ambiguous_bounds.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/time/civil_time.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "query/typed_intervals.h"
+
+namespace driftless {
+namespace {
+
+struct IntegerInterval {
+  int64_t begin = 0;
+  int64_t end = INT64_MAX;
+};
+
+// The years for which is_usual_year() holds.
+constexpr int kNeverYear = 9999;
+constexpr std::array kUsualYearRanges{IntegerInterval{1800, 2200},
+                                      IntegerInterval{kNeverYear, kNeverYear + 1}};
+constexpr int kLeapYear = 2000;
+
+struct BoundReadings {
+  IntegerInterval amounts;
+  TimeInterval times = kAllTimes;
+};
+
+// Returns nothing unless each bound is a year, a month or a day in that order, and one has over four digits.
+// An amount such as 99999 does not count as the latter, although it is a month of the year 9999.
+std::optional<BoundReadings> read_bounds(std::span<const Bound> bounds, DateOrder order) {
+  BoundReadings readings;
+  bool has_compact_date = false;
+  for (const Bound& bound : bounds) {
+    const Scalar operand(*bound.operand);
+    int amount = 0;
+    if (!absl::SimpleAtoi(operand.text, &amount)) {
+      return std::nullopt;
+    }
+    const bool is_year = is_usual_year(amount);
+    const std::optional<Date> date = is_year ? make_year(amount) : parse_ordered_date(operand.text, order);
+    if (!date) {
+      return std::nullopt;
+    }
+    has_compact_date |= !is_year && date->begin < make_year(kNeverYear).begin;
+    apply_bound(readings.amounts, bound, {amount, amount + 1});
+    apply_bound<TimeInterval>(readings.times, bound, *date);
+  }
+  return has_compact_date ? std::optional(readings) : std::nullopt;
+}
+
+UnixNanoseconds convert_civil_time(absl::CivilSecond time) {
+  return UnixNanoseconds{time - absl::CivilSecond()} * kNanosecondsPerSecond;
+}
+
+class AmbiguityFinder {
+ public:
+  explicit AmbiguityFinder(std::vector<AttributeInterval>& intervals, const BoundReadings& readings)
+      : intervals_(intervals), readings_(readings) {}
+
+  // get_period(index) returns a civil year, month or day, and get_number(period) its spelling. Both ascend
+  // over the indexes below count.
+  void add_sequence(int64_t count, const auto& get_period, const auto& get_number) {
+    const auto count_until = [&](const auto& is_reached) {
+      const auto indexes = std::views::iota(0, static_cast<int>(count));
+      return std::ranges::partition_point(indexes,
+                                          [&](int index) { return !is_reached(get_period(index)); }) -
+             indexes.begin();
+    };
+    const auto find_amount = [&](int64_t amount) {
+      return count_until([&](auto period) { return get_number(period) >= amount; });
+    };
+    const auto find_first_start = [&](UnixNanoseconds time) {
+      return count_until([&](auto period) { return convert_civil_time(period) >= time; });
+    };
+    const auto find_first_overlap = [&](UnixNanoseconds time) {
+      return count_until([&](auto period) { return convert_civil_time(period + 1) > time; });
+    };
+    const auto add_difference = [&](const IntegerInterval& kept, const IntegerInterval& removed) {
+      for (const auto& [begin, end] : {IntegerInterval{kept.begin, std::min(kept.end, removed.begin)},
+                                       IntegerInterval{std::max(kept.begin, removed.end), kept.end}}) {
+        if (begin < end) {
+          add_integers(get_number(get_period(begin)), get_number(get_period(end - 1)));
+        }
+      }
+    };
+    const auto& [amounts, times] = readings_;
+    const IntegerInterval matching_amounts{find_amount(amounts.begin), find_amount(amounts.end)};
+    add_difference(matching_amounts, {find_first_start(times.begin), find_first_overlap(times.end)});
+    add_difference({find_first_overlap(times.begin), find_first_start(times.end)}, matching_amounts);
+  }
+
+ private:
+  void add_integers(int64_t first, int64_t last) {
+    const auto make_point = [](int64_t number) {
+      return NumberInterval::make_point(parse_decimal(std::to_string(number)).value_or(Decimal()));
+    };
+    add_numbers(intervals_, {last <= kNeverYear ? AttributeType::kFourDigitNumber : AttributeType::kNumber},
+                {make_point(first).begin, make_point(last).end});
+  }
+
+  std::vector<AttributeInterval>& intervals_;
+  const BoundReadings& readings_;
+};
+
+void add_ambiguous_dates(AmbiguityFinder& finder, DateOrder order, const IntegerInterval& years) {
+  const absl::CivilYear first_year(years.begin);
+  const int64_t year_count = years.end - years.begin;
+  finder.add_sequence(
+      year_count, [&](int64_t index) { return first_year + index; }, [](auto year) { return year.year(); });
+  if (order == DateOrder::kYearMonthDay) {
+    finder.add_sequence(
+        12 * year_count, [&](int64_t index) { return absl::CivilMonth(first_year) + index; },
+        [](auto month) { return month.year() * 100 + month.month(); });
+    finder.add_sequence(
+        absl::CivilDay(first_year + year_count) - absl::CivilDay(first_year),
+        [&](int64_t index) { return absl::CivilDay(first_year) + index; },
+        [](auto day) { return day.year() * 10000 + day.month() * 100 + day.day(); });
+    return;
+  }
+  // With the year last, only the numbers of one month or day of the year ascend with their dates.
+  for (absl::CivilDay day(kLeapYear); day.year() == kLeapYear; ++day) {
+    const int64_t prefix =
+        order == DateOrder::kDayMonthYear ? day.day() * 100 + day.month() : day.month() * 100 + day.day();
+    finder.add_sequence(
+        year_count,
+        [&](int64_t index) { return absl::CivilDay(years.begin + index, day.month(), day.day()); },
+        [&](auto period) { return prefix * 10000 + period.year(); });
+    if (order == DateOrder::kMonthDayYear && day.day() == 1) {
+      finder.add_sequence(
+          year_count, [&](int64_t index) { return absl::CivilMonth(years.begin + index, day.month()); },
+          [&](auto period) { return int64_t{day.month()} * 10000 + period.year(); });
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<AttributeInterval> list_ambiguous_numbers(std::span<const Bound> bounds) {
+  std::vector<AttributeInterval> intervals;
+  for (const DateOrder order : kDateOrders) {
+    if (const std::optional<BoundReadings> readings = read_bounds(bounds, order)) {
+      AmbiguityFinder finder(intervals, *readings);
+      for (const IntegerInterval& years : kUsualYearRanges) {
+        add_ambiguous_dates(finder, order, years);
+      }
+    }
+  }
+  return intervals;
+}
+
+}  // namespace driftless
