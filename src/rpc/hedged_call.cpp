@@ -32,6 +32,8 @@ class HedgedCall : public std::enable_shared_from_this<HedgedCall> {
   void receive_reply(size_t attempt, Result<std::string_view> payload) {
     if (on_reply_ && payload) {
       std::exchange(on_reply_, nullptr)(HedgedReply{request_.addresses[attempt], *payload});
+    } else if (on_reply_ && payload.error().code == request_.final_error_code) {
+      std::exchange(on_reply_, nullptr)(tl::unexpected(payload.error()));
     } else if (on_reply_) {
       ++failed_count_;
       last_error_ = payload.error();

@@ -1,6 +1,7 @@
 // Sends one request to interchangeable peers, in turn, until one of them answers.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,8 @@ struct HedgedRequest {
   Duration hedge_delay{};
   // Optional. Runs for each peer that fails or exceeds its hedge delay.
   Callback<void(const std::string& address)> on_unresponsive;
+  // An error with this code is a peer's answer, which no other peer would change.
+  std::optional<ErrorCode> final_error_code;
 };
 
 // Valid during the callback.
@@ -25,7 +28,8 @@ struct HedgedReply {
   std::string_view payload;
 };
 
-// Thread-safe. on_reply runs once, on the client's loop, with the first success or else the last error.
+// Thread-safe. on_reply runs once, on the client's loop, with the first success or final error, or else the
+// last error.
 void call_hedged(EventLoop& loop, RpcClient& client, HedgedRequest request,
                  Callback<void(Result<HedgedReply>)> on_reply);
 

@@ -46,6 +46,7 @@ Task<Result<std::string>> call_any_replica(const GatewayContext& context, ShardI
     }
     HedgedRequest request{list_replica_addresses(*context.topology_source.get_topology().value(), shard),
                           method, payload, deadline, hedge_delay};
+    request.final_error_code = ErrorCode::kInvalidArgument;
     Result<std::string> reply =
         co_await await_callback<Result<std::string>>([&](Callback<void(Result<std::string>)> on_done) {
           call_hedged(
