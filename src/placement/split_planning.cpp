@@ -21,6 +21,10 @@ std::string find_unready_child(const ShardMap& map, ShardId parent, const SplitE
              : describe_wait(map.get_children(parent)[child - evidence.children.begin()], *child, activity);
 }
 
+bool has_opened(const SplitShardEvidence& child) {
+  return child.report.stage() >= proto::SPLIT_OPEN;
+}
+
 SplitPlan plan_seal(const ShardMap& map, ShardId parent, const SplitEvidence& evidence) {
   std::string wait =
       find_unready_child(map, parent, evidence, "is copying", [](const SplitShardEvidence& child) {
@@ -64,7 +68,16 @@ SplitPlan plan_switch(const ShardMap& map, ShardId parent, const SplitEvidence& 
 }  // namespace
 
 SplitPlan plan_split(const ShardMap& map, ShardId parent, const SplitEvidence& evidence) {
-  const proto::SplitStage stage = evidence.parent.report.stage();
+  // A child opens only after its parent has retired, whose replicas may have been deleted since.
+  const proto::SplitStage stage = std::ranges::any_of(evidence.children, has_opened)
+                                      ? proto::SPLIT_RETIRED
+                                      : evidence.parent.report.stage();
+  // A parent retires only after the switch, so a restore of etcd has lost that.
+  if (!map.is_split(parent) && stage == proto::SPLIT_RETIRED) {
+    const bool has_turn = to_underlying(parent) == map.get_split_counts().switched;
+    return {.may_switch = has_turn,
+            .waiting_for = has_turn ? "" : describe_wait(parent, {}, "follows an earlier split")};
+  }
   if (!map.is_split(parent)) {
     return stage < proto::SPLIT_SEALED ? plan_seal(map, parent, evidence)
                                        : plan_switch(map, parent, evidence);
@@ -74,9 +87,7 @@ SplitPlan plan_split(const ShardMap& map, ShardId parent, const SplitEvidence& e
     return {.parent_stage = evidence.is_switch_known ? proto::SPLIT_RETIRED : proto::SPLIT_NONE,
             .waiting_for = describe_wait(parent, evidence.parent, "is being retired")};
   }
-  std::string wait = find_unready_child(
-      map, parent, evidence, "is opening",
-      [](const SplitShardEvidence& child) { return child.report.stage() >= proto::SPLIT_OPEN; });
+  std::string wait = find_unready_child(map, parent, evidence, "is opening", has_opened);
   return {.child_stage = proto::SPLIT_OPEN, .may_finish = wait.empty(), .waiting_for = std::move(wait)};
 }
 

@@ -65,21 +65,6 @@ def test_drain_after_a_split_keeps_each_majority_out_of_one_zone(start_small_clu
             assert zone_counts.total() != 3 or len(zone_counts) == 3, voters
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 117: an inherited child keeps a dead node")
-def test_split_ends_after_a_node_dies_and_the_controller_restarts(start_small_cluster):
-    cluster = start_small_cluster(replicas=3, nodes=4, controller_argument=["--rebuild-timeout-seconds=2"])
-    write_passages(cluster, 200)
-    name = cluster.client.get_cluster_state()["shards"][0]["replicas"][-1]["node"]
-    cluster.pause_processes(name)
-    cluster.run_command("shards", "split", "--to", 2)
-    wait_until(
-        lambda: "copying it to" in cluster.read_log("controller-0"), "the split starts", interval_s=0.01
-    )
-    cluster.kill_processes("controller-0", name)
-    cluster.start_processes("controller-0")
-    assert holds_within(lambda: has_split_finished(cluster), 30)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 211: a sending session is never closed")
 def test_stalled_readers_leave_room_for_a_new_client(start_small_cluster):
     cluster = start_small_cluster()

@@ -164,9 +164,13 @@ bool Coordinator::plan_placement(ShardId shard, Decision& decision) {
   if (initial_placement_.empty()) {
     initial_placement_ = plan_initial_placement(model_);
   }
-  // A child lacks its record only after a restore of etcd. It then moves to its parent's nodes.
-  const std::vector<std::string>& nodes =
-      initial_placement_[to_underlying(shard) % initial_placement_.size()];
+  std::vector<std::string> nodes = initial_placement_[to_underlying(shard) % initial_placement_.size()];
+  // A child lacks its record only after a restore of etcd. The initial nodes may have been removed since.
+  if (const std::optional<ShardId> parent = model_.shard_map.find_parent(shard)) {
+    if (const std::optional<proto::ShardRecord>& parent_record = model_.get_shard(*parent).record) {
+      nodes.assign(parent_record->desired_nodes().begin(), parent_record->desired_nodes().end());
+    }
+  }
   proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
   *record.mutable_configuration() = create_initial_configuration(shard, nodes);
   record.mutable_desired_nodes()->Assign(nodes.begin(), nodes.end());

@@ -41,6 +41,19 @@ ShardEvidence collect_evidence(const ClusterModel& model, const ShardState& shar
 }
 
 // Plans as if the operator had just declared assumed_lost_nodes lost.
+// Whether the shard is a child without an activation, whose parent still takes the writes. Whatever an
+// earlier epoch of it may have stored is then a copy.
+bool is_unstarted_child(const ClusterModel& model, const ShardState& shard) {
+  if (shard.record->configuration().activated().epoch() != 0 ||
+      !model.shard_map.is_pending_child(shard.get_id())) {
+    return false;
+  }
+  const ShardState& parent = model.get_shard(model.shard_map.find_parent(shard.get_id()).value());
+  const proto::ReplicaStatus* primary = model.find_replica(parent.route.primary(), parent.get_id());
+  return parent.has_serving_majority() && primary != nullptr &&
+         primary->split().stage() < proto::SPLIT_SEALED;
+}
+
 ShardPlan plan_with_evidence(const ClusterModel& model, const ShardState& shard,
                              const ReplicaReports& reports,
                              const std::vector<std::string>& assumed_lost_nodes) {
@@ -51,7 +64,8 @@ ShardPlan plan_with_evidence(const ClusterModel& model, const ShardState& shard,
       evidence.lost_nodes, std::back_inserter(confirmed_nodes),
       [&](const std::string& node) { return is_loss_confirmed(model, model.members.at(node)); });
   evidence.lost_nodes.insert(evidence.lost_nodes.end(), assumed_lost_nodes.begin(), assumed_lost_nodes.end());
-  std::string reason = check_unconfirmed_configuration(shard, confirmed_nodes);
+  std::string reason =
+      is_unstarted_child(model, shard) ? "" : check_unconfirmed_configuration(shard, confirmed_nodes);
   if (reason.empty()) {
     reason = check_stale_configuration(shard, reports, confirmed_nodes);
   }

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "controller/planning/node_removal.h"
+#include "placement/split_planning.h"
+#include "replication/configuration.h"
 #include "unit/controller/coordinator_harness.h"
 
 namespace driftless {
@@ -89,6 +91,52 @@ TEST(ShardSplits, members_restore_the_map_after_etcd_has_lost_any_part_of_a_spli
       EXPECT_GE(get_map(harness).get_split_counts().switched, known_counts.switched);
       expect_settled(harness, 5);
     }
+  }
+}
+
+TEST(ShardSplits, child_that_only_a_gateway_knows_takes_its_parents_nodes) {
+  CoordinatorHarness harness(1, 3, 3);
+  harness.run_for(5s);
+  for (int index = 0; index < 3; ++index) {
+    harness.start_member(fmt::format("node-{}", index + 3));
+    harness.run_for(1s);
+    ASSERT_EQ(harness.run_command(plan_drain, fmt::format("node-{}", index), true), "");
+    harness.run_for(10s);
+  }
+  const auto snapshot = harness.records;
+  const auto set_nodes_running = [&](bool is_running) {
+    for (auto& [name, member] : harness.members) {
+      member.is_running = is_running || member.role != proto::ROLE_NODE;
+    }
+  };
+  set_nodes_running(false);
+  ASSERT_EQ(harness.run_command(plan_split_target, 2U), "");
+  harness.run_for(200ms);
+  ASSERT_EQ(harness.members.at("gateway-0").view.shard_map.get_split_counts().started, 1);
+  harness.records = snapshot;
+  harness.start_tenure();
+  set_nodes_running(true);
+  for (int step = 0; step < 50; ++step) {
+    harness.run_for(CoordinatorHarness::kStep);
+    for (const auto& [key, record] : harness.records) {
+      ASSERT_EQ(find_member(record.shard().configuration().members(), "node-0"), nullptr) << key;
+    }
+  }
+  expect_settled(harness, 2);
+}
+
+TEST(ShardSplits, open_child_proves_a_switch_that_etcd_has_lost) {
+  const ShardMap map = ShardMap(1).with_split_counts({.started = 1});
+  SplitEvidence evidence;
+  for (SplitShardEvidence& child : evidence.children) {
+    child.report.set_stage(proto::SPLIT_OPEN);
+  }
+  // The parent's replicas are deleted once the split has finished.
+  for (const proto::SplitStage parent_stage : {proto::SPLIT_RETIRED, proto::SPLIT_NONE}) {
+    evidence.parent.report.set_stage(parent_stage);
+    EXPECT_TRUE(plan_split(map, ShardId{0}, evidence).may_switch);
+    EXPECT_TRUE(
+        plan_split(map.with_split_counts({.started = 1, .switched = 1}), ShardId{0}, evidence).may_finish);
   }
 }
 
