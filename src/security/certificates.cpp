@@ -17,6 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kIssuedDirectory = "issued";
+
 // Lets a machine whose clock is behind accept a new certificate.
 constexpr int kBackdatingSeconds = 3600;
 
@@ -115,9 +117,16 @@ Result<Identity> load_or_create_authority(const fs::path& directory) {
   return authority;
 }
 
-// Returns an empty list if directory has none.
+// Returns an empty list if the authority in directory has never had one.
 Result<Handle<X509_CRL>> load_revocation_list(const fs::path& directory) {
   const fs::path path = directory / kRevocationListFile;
+  if (!fs::exists(path) && fs::exists(directory / kIssuedDirectory)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} is missing, and a new list would make revoked certificates valid again: copy it from "
+        "the TLS directory of a machine, or rename {} to start an empty list",
+        path.string(), (directory / kIssuedDirectory).string());
+  }
   Handle<X509_CRL> list(
       fs::exists(path) ? d2i_X509_CRL_bio(open_pem_file(path).get(), nullptr) : X509_CRL_new(),
       X509_CRL_free);
@@ -153,7 +162,7 @@ Status copy_revocation_list(X509_CRL& list, const Identity& authority, const Cer
 
 // The copy lets an operator revoke the certificate of a machine that is gone.
 Status record_issued_certificate(const Identity& identity, const CertificateRequest& request) {
-  const fs::path directory = request.authority_directory / "issued";
+  const fs::path directory = request.authority_directory / kIssuedDirectory;
   fs::create_directories(directory);
   uint64_t serial_number = 0;
   ASN1_INTEGER_get_uint64(&serial_number, X509_get0_serialNumber(identity.certificate.get()));
@@ -216,9 +225,9 @@ Status issue_certificate(const CertificateRequest& request) {
                       &*authority);
   const fs::path& directory = request.output_directory;
   fs::create_directories(directory);
-  DRIFTLESS_RETURN_IF_ERROR(record_issued_certificate(identity, request));
   DRIFTLESS_RETURN_IF_ERROR(write_certificate(*authority, directory / kAuthorityCertificateFile));
   DRIFTLESS_RETURN_IF_ERROR(copy_revocation_list(**revocations, *authority, request));
+  DRIFTLESS_RETURN_IF_ERROR(record_issued_certificate(identity, request));
   return write_identity(identity, directory / (is_member ? kMemberCertificateFile : kMetricsCertificateFile),
                         directory / (is_member ? kMemberKeyFile : kMetricsKeyFile));
 }

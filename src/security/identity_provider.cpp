@@ -44,6 +44,7 @@ Result<std::string> fetch_document(const std::string& url, const std::string& ca
   }
   if (!ca_file.empty()) {
     curl_easy_setopt(request.get(), CURLOPT_CAINFO, ca_file.c_str());
+    curl_easy_setopt(request.get(), CURLOPT_CAPATH, nullptr);  // The default has the system's authorities.
   }
   if (curl_easy_perform(request.get()) != CURLE_OK) {
     return make_error(ErrorCode::kUnavailable, "{}: {}", url, message.data());

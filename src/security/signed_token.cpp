@@ -75,6 +75,10 @@ Result<TokenClaims> parse_claims(std::string_view payload, const TokenRules& rul
     return make_token_error("has the audience {}, expected \"{}\"", abbreviate_json(claims["aud"]),
                             rules.audience);
   }
+  // A provider signs logout and security event tokens for the same audience.
+  if (!claims["events"].is_null()) {
+    return make_token_error("has the claim events, so it announces an event and grants no access");
+  }
   const double now_seconds = std::chrono::duration<double>(now.time_since_epoch()).count();
   const json::value expiry = claims["exp"];
   if (!expiry.is_number() || expiry.to_number<double>() <= now_seconds) {

@@ -1,22 +1,16 @@
 """Gaps in the audit log, in erasures and in the trust of certificates."""
 
 import contextlib
-import http.server
 import shutil
-import ssl
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.audit_log import read_audit_lines
-from support.binary import BINARY, run_driftless
 from support.client import Client
 from support.database_files import get_database
 from support.disk_faults import DiskFaults
 from support.erasure import is_erasure_blocked
-from support.http_server import serve_http
 from support.keys import connect, create_admin_key
-from support.repositories import S3Server
 from support.waiting import wait_until
 
 
@@ -59,53 +53,6 @@ def test_erasure_awaits_or_deletes_a_copy_of_a_word_file(start_small_cluster, sa
     )  # As an interrupted rsync leaves it.
     cluster.client.delete_passage("secret")
     assert is_erasure_blocked(cluster, copy_path.name) or not copy_path.exists()
-
-
-def create_certificate(authority_directory, output_directory):
-    """Return output_directory. The authority is created if it does not exist."""
-    arguments = ["--authority", authority_directory, "--output", output_directory, "--host", "127.0.0.1"]
-    run_driftless("certificates", "create", *arguments)
-    return output_directory
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 316: libcurl keeps its default CAPATH")
-def test_aws_ca_bundle_replaces_the_authorities_of_the_system(tmp_path):
-    request_paths = []
-
-    class RequestHandler(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            request_paths.append(self.path)
-            self.send_error(403)
-
-    system_directory = create_certificate(tmp_path / "system-authority", tmp_path / "system")
-    configured_directory = create_certificate(tmp_path / "configured-authority", tmp_path / "configured")
-    (store_directory := tmp_path / "certs").mkdir()
-    shutil.copy(system_directory / "ca.crt", store_directory)
-    subprocess.run(["openssl", "rehash", store_directory], check=True)
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(system_directory / "member.crt", system_directory / "member.key")
-    with serve_http(RequestHandler, context) as url:
-        repository = S3Server(url).create_repository()
-        repository.variables["AWS_CA_BUNDLE"] = str(configured_directory / "ca.crt")
-        # Only this command's mount namespace has store_directory as the system's store.
-        script = 'mount --bind "$0" /etc/ssl/certs || exit; "$@"; true'
-        command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, store_directory, BINARY]
-        command += repository.list_arguments(None, "backups", "list")
-        subprocess.run(command, env=repository.environment, check=True)
-    assert request_paths == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 317: a lost ca.crl starts an empty list")
-def test_revocation_keeps_earlier_ones_after_the_list_is_lost(tmp_path):
-    authority = tmp_path / "authority"
-    for name in ("first", "second"):
-        create_certificate(authority, tmp_path / name)
-    arguments = ["certificates", "revoke", "--authority", authority]
-    run_driftless(*arguments, tmp_path / "first/member.crt")
-    (authority / "ca.crl").unlink()
-    result = run_driftless(*arguments, tmp_path / "second/member.crt", check=False)
-    command = ["openssl", "crl", "-noout", "-text", "-in", authority / "ca.crl"]
-    assert result.returncode != 0 or subprocess.check_output(command).count(b"Serial Number:") == 2
 
 
 @pytest.mark.long

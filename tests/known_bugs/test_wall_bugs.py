@@ -92,16 +92,6 @@ def test_matter_stays_hidden_while_a_load_moves_it_between_walls(start_small_clu
     assert 200 not in set(statuses)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 310: the error quotes a hidden passage")
-def test_declaration_error_quotes_no_hidden_passage(shared_cluster, admin):
-    admin.declare_field("client")
-    admin.put_passage("falcon-offer", "The offer.", {"client": "falcon", "price": "forty million"})
-    walled_admin = connect(shared_cluster, create_key(admin, "bob", "admin"))
-    put_wall(admin, "falcon", {"client": "falcon"}, deny=["key:bob"])
-    response = walled_admin.send_request("PUT", "/v1/schema/price", {"type": "number"})
-    assert b"falcon-offer" not in response.body and b"forty million" not in response.body
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 312: --date-order rewrites a keyword")
 def test_date_order_keeps_a_keyword_behind_its_wall(shared_cluster, admin_secret, admin):
     admin.declare_field("matter")
@@ -112,16 +102,3 @@ def test_date_order_keeps_a_keyword_behind_its_wall(shared_cluster, admin_secret
         "load", "-", "--date-order", "dmy", "--api-key", admin_secret, input=line, check=False
     )
     assert reader.get_passage("bid") is None
-
-
-@pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 315: a wall change needs shard 0")
-def test_wall_is_stored_while_shard_0_is_down(start_small_cluster):
-    cluster = start_small_cluster(shards=3, nodes=3)
-    admin = connect(cluster, create_admin_key(cluster.client, "root"))
-    create_key(admin, "bob")
-    admin.declare_field("client")
-    admin.put_passage("bid", "Terms.", {"client": "acme"})
-    cluster.kill_processes(admin.get_cluster_state()["shards"][0]["replicas"][0]["node"])
-    wall = {"filter": {"client": "acme"}, "deny": ["key:bob"]}
-    assert admin.send_request("PUT", "/v1/walls/acme", wall).status == 200

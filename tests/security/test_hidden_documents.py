@@ -1,6 +1,7 @@
 """A key cannot write single passages of a document that its wall hides, and so cannot expose it."""
 
 import pytest
+from support.audit_log import read_audit_lines
 from support.client import make_passage_path
 from support.documents import make_clauses, make_document
 
@@ -75,3 +76,11 @@ def test_passage_that_is_added_to_a_document_keeps_its_wall(secured):
     secured.admin.send_request("PUT", make_passage_path("sealed#9"), {"text": "An annex."}).expect_error(409)
     secured.admin.put_passage("sealed#9", "An annex.", {"client": "acme", "document": "sealed"})
     reader.send_request("GET", "/v1/document?id=sealed").expect_error(404)
+
+
+def test_audit_log_names_the_documents_of_a_grouped_count(secured):
+    write_document(secured.admin, "counted", test="grouped")
+    reader = secured.connect(secured.create_key("counter", role="read"))
+    body = {"filter": {"test": "grouped"}, "group_by": "document"}
+    reader.send_request("POST", "/v1/count", body).expect_json()
+    assert read_audit_lines(secured.cluster, "counter")[-1]["documents"] == ["counted"]

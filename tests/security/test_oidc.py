@@ -87,6 +87,7 @@ def test_user_reads_unless_a_configured_group_grants_more(firm, groups, expected
         ({"exp": 1}, "expired"),
         ({"exp": None}, "expiry"),
         ({"nbf": 3e9}, "not valid yet"),
+        ({"events": {"http://schemas.openid.net/event/backchannel-logout": {}}}, "claim events"),
         ({"sub": None}, "subject"),
         ({"sub": "a\tgroup:operators"}, "subject"),
         ({"groups": [7]}, "list of names"),

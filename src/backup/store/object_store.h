@@ -35,8 +35,6 @@ class ObjectStore {
   // Calls run_task for each index below task_count, on as many threads as hide the store's latency. After an
   // error it starts no more.
   [[nodiscard]] Status run_tasks(size_t task_count, absl::FunctionRef<Status(size_t)> run_task);
-
- private:
   virtual size_t get_concurrency() const { return 1; }
 };
 

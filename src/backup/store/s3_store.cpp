@@ -170,6 +170,7 @@ class S3Store final : public ObjectStore {
     if (std::string authorities = location_.ca_bundle(); !authorities.empty()) {
       curl_blob blob{authorities.data(), authorities.size(), CURL_BLOB_COPY};
       curl_easy_setopt(handle, CURLOPT_CAINFO_BLOB, &blob);
+      curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // The default has the system's authorities.
     }
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response);
     curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);

@@ -4,6 +4,7 @@
 #include "access/wall_guard.h"
 #include "backup/prune.h"
 #include "backup/repository_json.h"
+#include "backup/store/authorized_store.h"
 #include "common/json.h"
 #include "gateway/access/key_cache.h"
 #include "gateway/api/json_fields.h"
@@ -193,9 +194,12 @@ Task<HttpResponse> handle_backup_request(const GatewayContext& context, KeyCache
     return open_repository(parsed->location, threads->get_stop_token(),
                            /*may_create=*/route.serve == serve_create && parsed->step.backup_id.empty());
   };
-  const Result<std::unique_ptr<ObjectStore>> store = co_await threads->run_blocking_work(open);
+  Result<std::unique_ptr<ObjectStore>> store = co_await threads->run_blocking_work(open);
   if (!store) {
     co_return make_error_response(store.error());
+  }
+  if (request.caller.check_credentials) {
+    store = create_authorized_store(std::move(*store), request.caller.check_credentials);
   }
   if (request.caller.audit) {
     request.caller.audit->add_string("repository", parsed->location.url());
@@ -211,8 +215,12 @@ Task<HttpResponse> handle_backup_request(const GatewayContext& context, KeyCache
       co_return make_error_response(status.error());
     }
   }
-  const RepositoryAccess access{context, *threads, parsed->location, **store,
-                                Clock::now() + kBackupStepDuration};
+  const RepositoryAccess access{context,
+                                *threads,
+                                parsed->location,
+                                **store,
+                                Clock::now() + kBackupStepDuration,
+                                request.caller.key_name};
   const Result<json::object> reply = co_await route.serve(access, keys, request, *parsed);
   co_return reply
       ? HttpResponse{.body = format_json(*reply)}

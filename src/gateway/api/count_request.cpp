@@ -1,9 +1,12 @@
 #include "gateway/api/count_request.h"
 
 #include "common/json.h"
+#include "common/passages/document_id.h"
 #include "gateway/api/selection_request.h"
+#include "gateway/selection/change_audit.h"
 #include "gateway/selection/grouped_count.h"
 #include "gateway/selection/passage_listing.h"
+#include "schema/value_key.h"
 #include "schema/value_tally.h"
 
 namespace driftless {
@@ -42,6 +45,20 @@ std::string format_count(const GroupedCount& count, const Selection& selection) 
   return output + '}';
 }
 
+Status audit_documents(const ApiRequest& request, const Selection& selection, const GroupedCount& count) {
+  if (!request.caller.audit || selection.group_field != encode_grouping(kDocumentField, FieldType())) {
+    return {};
+  }
+  ChangeAudit audit(request, "documents");
+  for (const GroupedCount::Group& group : count.groups) {
+    if (const boost::json::value id = parse_json(group.value).value_or(nullptr); !id.is_null()) {
+      DRIFTLESS_RETURN_IF_ERROR(audit.record_id(id.is_string() ? std::string(id.get_string()) : group.value));
+    }
+  }
+  audit.finish_audit();
+  return {};
+}
+
 }  // namespace
 
 Task<Result<std::string>> serve_count(const GatewayContext& context, const ApiRequest& request) {
@@ -57,7 +74,11 @@ Task<Result<std::string>> serve_count(const GatewayContext& context, const ApiRe
   MemoryReservation& memory = *request.http.response_memory;
   const Result<GroupedCount> count = co_await count_groups(context, *parsed, memory);
   co_return co_await run_sized_work(context, memory.get_byte_count(), [&] {
-    return count.map([&](const GroupedCount& groups) { return format_count(groups, *selection); });
+    return count.and_then([&](const GroupedCount& groups) {
+      return audit_documents(request, *selection, groups).map([&] {
+        return format_count(groups, *selection);
+      });
+    });
   });
 }
 

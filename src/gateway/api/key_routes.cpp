@@ -9,6 +9,7 @@
 #include "gateway/changes/revoked_changes.h"
 #include "gateway/schema/field_existence.h"
 #include "gateway/schema/schema_access.h"
+#include "gateway/schema/wall_schema.h"
 #include "query/filter_cost.h"
 #include "security/api_key.h"
 #include "security/audit_log.h"
@@ -59,7 +60,8 @@ Task<> commit_new_keys(const GatewayContext& context, KeyCache& keys, Caller cal
 }
 
 // A wall keeps the types that its fields have now.
-Task<Result<proto::ApiKey>> parse_new_key(const GatewayContext& context, const std::string& body) {
+Task<Result<proto::ApiKey>> parse_new_key(const GatewayContext& context, const ApiRequest& request) {
+  const std::string& body = request.http.body;
   std::vector<UndeclaredField> fields;
   const auto parse = [&](FilterBinder& binder) {
     Result<proto::ApiKey> key = parse_key_definition(body, binder);
@@ -70,12 +72,39 @@ Task<Result<proto::ApiKey>> parse_new_key(const GatewayContext& context, const s
   if (!key) {
     co_return key;
   }
-  const Status status = co_await check_fields_exist(context, std::move(fields));
+  const Status status =
+      co_await check_fields_exist(context, std::move(fields), request.caller.mandatory_filter);
   co_return status.and_then([&] { return std::move(key); });
 }
 
+// response is the 200 for the creation of key. A key cannot be edited, so one with outdated types is revoked.
+Task<HttpResponse> confirm_new_key(const GatewayContext& context, KeyCache& keys, const Caller& caller,
+                                   const proto::ApiKey& key, HttpResponse response) {
+  std::set<std::string> field_types;
+  field_types.insert(key.field_types());
+  const Status status = co_await confirm_wall_types(context, std::move(field_types));
+  if (status) {
+    co_return response;
+  }
+  if (status.error().code != ErrorCode::kConflict) {
+    co_return make_error_response_with_secret(
+        {ErrorCode::kUnavailable,
+         "the key is stored, but the types of its wall are not confirmed: " + status.error().message},
+        parse_json(response.body).value_or(nullptr));
+  }
+  proto::KeyTableRequest revocation;
+  revocation.set_revoked_name(key.name());
+  revocation.mutable_condition()->set_issuer_name(caller.key_name);
+  // Nobody has its secret, so a failure of this does no harm.
+  std::ignore = co_await await_callback<KeyChangeOutcome>(
+      [&](auto on_done) { commit_key_change(context, keys, std::move(revocation), std::move(on_done)); });
+  co_return make_error_response(
+      {ErrorCode::kConflict,
+       status.error().message + " while the key was created: create it under another name"});
+}
+
 Task<> create_key(const GatewayContext& context, KeyCache& keys, ApiRequest request, HttpResponder respond) {
-  Result<proto::ApiKey> key = co_await parse_new_key(context, request.http.body);
+  Result<proto::ApiKey> key = co_await parse_new_key(context, request);
   if (!key) {
     respond(make_error_response(key.error()));
     co_return;
@@ -86,10 +115,16 @@ Task<> create_key(const GatewayContext& context, KeyCache& keys, ApiRequest requ
   body["secret"] = secret;
   key->set_secret_sha256(compute_sha256(secret));
   proto::KeyTableRequest change;
-  *change.mutable_created_key() = std::move(*key);
-  spawn_task(context.cluster_loop, run_request_task(commit_new_keys(
-                                       context, keys, request.caller, "created_key", std::move(key_json),
-                                       std::move(change), std::move(body), std::move(respond))));
+  *change.mutable_created_key() = *key;
+  HttpResponse response = co_await await_callback<HttpResponse>([&](HttpResponder on_done) {
+    spawn_task(context.cluster_loop, run_request_task(commit_new_keys(
+                                         context, keys, request.caller, "created_key", std::move(key_json),
+                                         std::move(change), std::move(body), std::move(on_done))));
+  });
+  if (response.status < get_http_status(ErrorCode::kInvalidArgument)) {
+    response = co_await confirm_new_key(context, keys, request.caller, *key, std::move(response));
+  }
+  respond(std::move(response));
 }
 
 void handle_create(const GatewayContext& context, KeyCache& keys, ApiRequest request, HttpResponder respond) {

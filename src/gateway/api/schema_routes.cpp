@@ -5,9 +5,9 @@
 #include "gateway/api/routes.h"
 #include "gateway/schema/declaration.h"
 #include "gateway/schema/schema_access.h"
+#include "gateway/schema/wall_schema.h"
 #include "gateway/write/shard_write.h"
 #include "schema/schema_export.h"
-#include "security/api_key.h"
 
 namespace driftless {
 namespace {
@@ -22,26 +22,24 @@ Task<Result<std::string>> serve_schema(const GatewayContext& context, const ApiR
 // A wall keeps the type that its field had. Under another one, it would misread the values of later writes.
 Status check_walls_agree(const KeyTable& table, const FieldDeclaration& declaration) {
   for (const auto& [name, key] : table.get_keys()) {
-    const json::object field_types = key.is_revoked() ? json::object() : parse_field_types(key);
-    if (const json::value* options = field_types.if_contains(declaration.field);
-        options != nullptr && parse_condition_type(options->as_object()) != declaration.type) {
+    if (const auto options = key.is_revoked() || key.field_types().empty()
+                                 ? std::nullopt
+                                 : find_conflicting_type(key.field_types(), declaration)) {
       return make_error(ErrorCode::kConflict,
                         "the wall of the key {} compares the field \"{}\" as {}: revoke the key, change the "
                         "declaration, and create a new key",
-                        name, declaration.field, format_json(*options));
+                        name, declaration.field, *options);
     }
   }
   absl::flat_hash_set<std::string_view> checked_types{""};
   for (const proto::WallRecord* wall : table.get_wall_table().get_index()->list_active_records()) {
-    const json::value field_types = checked_types.insert(wall->field_types()).second
-                                        ? parse_json(wall->field_types()).value()
-                                        : json::object();
-    if (const json::value* options = field_types.as_object().if_contains(declaration.field);
-        options != nullptr && parse_condition_type(options->as_object()) != declaration.type) {
+    if (const auto options = checked_types.insert(wall->field_types()).second
+                                 ? find_conflicting_type(wall->field_types(), declaration)
+                                 : std::nullopt) {
       return make_error(ErrorCode::kConflict,
                         "the wall {} compares the field \"{}\" as {}: delete the wall, change the "
                         "declaration, and store the wall again",
-                        wall->name(), declaration.field, format_json(*options));
+                        wall->name(), declaration.field, *options);
     }
   }
   return {};
@@ -93,6 +91,16 @@ Task<HttpResponse> handle_change(const GatewayContext& context, KeyCache& keys, 
                       .and_then(checks.check_access);
   if (status) {
     status = co_await declare_field(context, *declaration, checks);
+    // The shards have checked all passages, and quote one that does not fit.
+    if (const Caller& caller = request.caller; !status &&
+                                               status.error().code == ErrorCode::kInvalidArgument &&
+                                               caller.get_visibility && caller.get_visibility()) {
+      status =
+          make_error(ErrorCode::kInvalidArgument,
+                     "the field \"{}\" cannot have this declaration, and the reason may quote a passage that "
+                     "a wall hides from the caller: repeat the request with a key that no wall denies",
+                     abbreviate_text(declaration->field, 80));
+    }
   }
   co_return make_json_response(status.map([&] { return reply; }));
 }

@@ -5,7 +5,8 @@
 #include "gateway/access/key_change.h"
 #include "gateway/api/routes.h"
 #include "gateway/schema/field_existence.h"
-#include "gateway/schema/schema_access.h"
+#include "gateway/schema/wall_schema.h"
+#include "query/filter_binding.h"
 #include "schema/line_reader.h"
 
 namespace driftless {
@@ -61,7 +62,7 @@ Status parse_wall_lines(std::string_view body, const SchemaPointer& schema, Pars
 Task<Result<WallRecords>> parse_walls(const GatewayContext& context, KeyCache& keys,
                                       const ApiRequest& request) {
   ParsedWalls parsed;
-  const Result<SchemaPointer> schema = co_await read_schema(context);
+  const Result<SchemaPointer> schema = co_await read_wall_schema(context);
   if (!schema) {
     co_return tl::unexpected(schema.error());
   }
@@ -78,7 +79,7 @@ Task<Result<WallRecords>> parse_walls(const GatewayContext& context, KeyCache& k
     }
   }
   if (status) {
-    status = co_await check_fields_exist(context, std::move(new_fields));
+    status = co_await check_fields_exist(context, std::move(new_fields), request.caller.mandatory_filter);
   }
   co_return status.map([&] { return std::move(parsed.walls); });
 }
@@ -92,10 +93,12 @@ Task<HttpResponse> commit_walls(const GatewayContext& context, KeyCache& keys, c
     proto::KeyTableRequest change;
     change.mutable_condition()->set_issuer_name(caller.key_name);
     json::array audited_walls;
+    std::set<std::string> field_types;
     for (size_t size_bytes = 0; next != walls.end() && audited_walls.size() < kMaxChangedWallCount &&
                                 size_bytes < kMaxKeyImportBytes;
          ++next) {
       size_bytes += next->ByteSizeLong();
+      field_types.insert(next->field_types());
       audited_walls.push_back(next->is_deleted() ? json::object{{"name", next->name()}, {"deleted", true}}
                                                  : format_wall(*next));
       *change.mutable_changed_walls()->add_walls() = std::move(*next);
@@ -116,6 +119,13 @@ Task<HttpResponse> commit_walls(const GatewayContext& context, KeyCache& keys, c
     if (!outcome.unconfirmed_names) {
       const Error& error = outcome.unconfirmed_names.error();
       co_return make_error_response(error, error.code == ErrorCode::kNotFound ? "wall" : "");
+    }
+    const Status types = co_await confirm_wall_types(context, std::move(field_types));
+    if (!types) {
+      co_return make_error_response(
+          {ErrorCode::kUnavailable,
+           "the wall is stored, but may read its fields by outdated types, so store it again: " +
+               types.error().message});
     }
     unconfirmed_names.insert(outcome.unconfirmed_names->begin(), outcome.unconfirmed_names->end());
   }

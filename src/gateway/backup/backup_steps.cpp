@@ -1,6 +1,7 @@
 #include "gateway/backup/backup_steps.h"
 
 #include "backup/repository_json.h"
+#include "common/cluster_version.h"
 #include "common/json.h"
 #include "gateway/access/key_cache.h"
 #include "gateway/backup/shard_states.h"
@@ -92,6 +93,7 @@ Task<Status> upload_shards(const RepositoryAccess& access, const ClusterView& vi
     proto::BackupShardRequest request;
     *request.mutable_repository() = access.location;
     request.set_backup_id(backup_id);
+    request.set_key_name(has_cluster_version(ClusterVersion::kRelease040) ? access.key_name : "");
     request.set_shard(to_underlying(shard));
     const auto& base_shards = progress.base.shards();
     if (const auto base =

@@ -35,6 +35,7 @@ struct RepositoryAccess {
   const proto::RepositoryLocation& location;
   ObjectStore& store;
   TimePoint step_end_time;
+  std::string key_name;  // Of the caller.
 };
 
 }  // namespace driftless

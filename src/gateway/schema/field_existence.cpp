@@ -3,13 +3,16 @@
 #include "common/json.h"
 #include "gateway/schema/schema_cache.h"
 #include "gateway/selection/passage_listing.h"
+#include "query/filter.h"
 
 namespace driftless {
 
-Task<Status> check_fields_exist(const GatewayContext& context, std::vector<UndeclaredField> fields) {
+Task<Status> check_fields_exist(const GatewayContext& context, std::vector<UndeclaredField> fields,
+                                std::string mandatory_filter) {
   for (const UndeclaredField& field : fields) {
     const std::string filter = field.format_existence_filter();
-    const Result<bool> exists = co_await has_matching_passage(context, filter);
+    const std::string visible_filter = combine_filters(mandatory_filter, filter);
+    const Result<bool> exists = co_await has_matching_passage(context, visible_filter);
     if (!exists) {
       co_return tl::unexpected(exists.error());
     }

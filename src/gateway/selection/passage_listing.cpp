@@ -139,7 +139,7 @@ Task<Result<bool>> has_matching_passage(const GatewayContext& context, const std
         [&](const proto::SelectResponse& response) { has_match |= response.match_count() != 0; });
   };
   const Status status = co_await visit_shards(context, kConcurrentExistenceReadCount, find_match);
-  co_return status.map([&] { return has_match; });
+  co_return has_match ? true : status.map([] { return false; });
 }
 
 Task<Result<PassagePage>> list_passages(const GatewayContext& context, const std::string& filter,
