@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <functional>
 
+#include "common/concurrency/core_quota.h"
 #include "common/types.h"
 #include "index/instruction_set.h"
 
@@ -30,6 +31,8 @@ struct ShardIndexOptions {
   // most this many rows, or that share of all rows that the node has in the space if that is more.
   size_t max_layout_row_count = 7'000'000;
   double max_layout_share = 0.55;
+  // A large build is made smaller, or waits, if it would not fit in this many bytes.
+  std::function<size_t()> read_free_memory_bytes = read_available_memory_bytes;
   // A maintenance step continues a job for this long, and layouts are planned at most this often.
   Duration maintenance_quantum{};
   // While rows arrive in bulk and nobody searches, a layout would be obsolete before it is used.

@@ -16,7 +16,7 @@ const CellColumn* find_column(const Segment& segment) {
 
 class CellRetriever final : public Retriever {
  public:
-  CellRetriever(RowStore& rows, const SharedLayouts& layouts, const LayoutMember& member,
+  CellRetriever(RowStore& rows, SharedLayouts& layouts, const LayoutMember& member,
                 const ShardIndexOptions& options, SpaceScorerPointer scorer)
       : rows_(rows), layouts_(layouts), member_(member), options_(options), scorer_(std::move(scorer)) {}
 
@@ -74,8 +74,11 @@ class CellRetriever final : public Retriever {
   }
 
   BuildJobPointer update_extraction() override {
-    if (!extraction_ && !is_restoring() && !layouts_.is_loading()) {
-      start_extraction_if_due();
+    if (!extraction_ && !rows_.has_segment_to_compact()) {
+      reservation_.reset();
+      if (!is_restoring() && !layouts_.is_loading()) {
+        start_extraction_if_due();
+      }
     }
     return extraction_;
   }
@@ -93,13 +96,12 @@ class CellRetriever final : public Retriever {
   bool is_restoring() const { return member_.missing_row_count >= options_.segment_capacity; }
 
   void start_extraction_if_due() {
-    if (rows_.has_segment_to_compact()) {
-      return;
-    }
     std::vector<SegmentView> segments = rows_.list_views_without_vectors(kMaxExtractedSegmentCount);
-    if (segments.empty()) {
+    CompactionReservation reservation = layouts_.reserve_compaction(segments.size());
+    if (!reservation) {
       return;
     }
+    segments.resize(reservation.get_deleter().segment_count);
     std::vector<LayoutPointer> layouts;
     for (const LayoutSetPointer layout_set = layouts_.get_layout_set();
          const LayoutView& view : layout_set->layouts) {
@@ -109,22 +111,24 @@ class CellRetriever final : public Retriever {
       }
       layouts.push_back(view.layout);
     }
+    reservation_ = std::move(reservation);
     extraction_ = std::make_shared<VectorExtraction>(std::move(segments), std::move(layouts));
   }
 
   RowStore& rows_;
-  const SharedLayouts& layouts_;
+  SharedLayouts& layouts_;
   const LayoutMember& member_;
   const ShardIndexOptions& options_;
   const SpaceScorerPointer scorer_;
   mutable size_t check_count_ = 0;
   RowPosition released_end_ = 0;
   std::shared_ptr<VectorExtraction> extraction_;
+  CompactionReservation reservation_;  // From the start of an extraction until its segments are compacted.
 };
 
 }  // namespace
 
-std::unique_ptr<Retriever> create_cell_retriever(RowStore& rows, const SharedLayouts& layouts,
+std::unique_ptr<Retriever> create_cell_retriever(RowStore& rows, SharedLayouts& layouts,
                                                  const LayoutMember& member, const ShardIndexOptions& options,
                                                  SpaceScorerPointer scorer) {
   return std::make_unique<CellRetriever>(rows, layouts, member, options, std::move(scorer));

@@ -8,7 +8,7 @@
 namespace driftless {
 
 // The references must outlive the result. scorer has cell axes.
-std::unique_ptr<Retriever> create_cell_retriever(RowStore& rows, const SharedLayouts& layouts,
+std::unique_ptr<Retriever> create_cell_retriever(RowStore& rows, SharedLayouts& layouts,
                                                  const LayoutMember& member, const ShardIndexOptions& options,
                                                  SpaceScorerPointer scorer);
 

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kRowsPerUnflushedShard = 16;
 constexpr double kSmallLayoutFlushCount = 32;
 // A layout is rebuilt when less than the first share of its rows is left. Below the second, its memory takes
-// precedence over loads and restores.
+// precedence over bulk writes, compactions and restores.
 constexpr double kMinLiveShare = 0.75;
 constexpr double kMinUrgentLiveShare = 0.5;
 // The merges of a size class have up to this many times the rows of the class before.
@@ -20,6 +20,11 @@ constexpr size_t kMaxSizeClass = 3;
 // Merges from this class on leave the cores to restores, which searches wait for.
 constexpr size_t kMinPausedSizeClass = 2;
 constexpr Duration kMaxRestorePause = std::chrono::seconds(1);
+constexpr Duration kMemoryReadInterval = std::chrono::milliseconds(200);
+// The free memory that a build needs, relative to its layout. The rest is for its buffers and for requests.
+constexpr double kBuildMemoryFactor = 1.3;
+// Until the node has a layout. That of the benchmark's corpus takes 145.
+constexpr double kDefaultLayoutBytesPerRow = 200;
 
 // Sorts the ranges, and joins adjacent ones.
 void join_ranges(std::vector<SegmentRange>& ranges) {
@@ -51,6 +56,7 @@ void LayoutPlanner::update_plan(const WriteActivity& activity, TimePoint now) {
   refresh_members(now);
   cancel_outdated_jobs();
   drop_deleted_layouts();
+  update_budget(activity, now);
   start_flushes(activity, now);
   are_large_merges_paused_ =
       (now < restore_end_time_ ||
@@ -58,7 +64,75 @@ void LayoutPlanner::update_plan(const WriteActivity& activity, TimePoint now) {
       std::ranges::none_of(layouts_, [](const InstalledLayout& installed) {
         return installed.row_count < kMinUrgentLiveShare * installed.initial_row_count;
       });
-  while (start_merge(activity)) {
+  bool is_compacting = false;
+  double deletion_count = 0;
+  for (const auto& [id, member] : members_) {
+    for (const SegmentView& view : member.rows.segments) {
+      is_compacting |= has_rows_to_compact(view, options_.segment_capacity);
+      deletion_count += view.deletion_count;
+    }
+  }
+  is_compaction_postponed_ = budget_.has_bulk_writes && deletion_count < budget_.live_count;
+  const bool is_bulk = budget_.has_bulk_writes || is_compacting;
+  for (InstalledLayout& installed : layouts_) {
+    installed.needs_rebuild = needs_rebuild(installed, is_bulk || activity.is_loading);
+  }
+  while (start_merge(activity, is_bulk)) {
+  }
+  update_missing_memory();
+}
+
+void LayoutPlanner::update_budget(const WriteActivity& activity, TimePoint now) {
+  budget_ = {.has_bulk_writes = activity.rows_per_second >= options_.cells.min_bulk_rows_per_second,
+             .min_piece_count = static_cast<double>(options_.cells.partition_tile_count * kTileRowCount)};
+  for (const auto& [id, member] : members_) {
+    const auto missing_count = static_cast<double>(member.missing_row_count);
+    budget_.live_count += missing_count + driftless::estimate_live_rows(member.rows.segments, 0);
+    budget_.held_count += missing_count + static_cast<double>(member.count_unflushed_rows());
+  }
+  // The default counts as one more layout, and so outweighs the fixed size of tiny ones.
+  double measured_row_count = budget_.min_piece_count;
+  double measured_bytes = measured_row_count * kDefaultLayoutBytesPerRow;
+  for (const InstalledLayout& installed : layouts_) {
+    budget_.held_count += installed.initial_row_count;
+    measured_row_count += installed.initial_row_count;
+    measured_bytes += static_cast<double>(installed.size_bytes);
+  }
+  for (const LayoutJobPointer& job : jobs_) {
+    budget_.building_count += job->row_count;
+  }
+  budget_.max_layout_count = get_max_row_count(budget_.live_count);
+  if (now >= next_memory_read_time_) {
+    next_memory_read_time_ = now + kMemoryReadInterval;
+    free_memory_bytes_ = options_.read_free_memory_bytes();
+  }
+  build_bytes_per_row_ = kBuildMemoryFactor * measured_bytes / measured_row_count;
+  budget_.free_count = static_cast<double>(free_memory_bytes_) / build_bytes_per_row_;
+}
+
+bool LayoutPlanner::has_large_merge() const {
+  return std::ranges::any_of(jobs_, [&](const LayoutJobPointer& job) {
+    return job->kind == LayoutJob::Kind::kMerge && job->row_count > budget_.get_piece_count();
+  });
+}
+
+bool LayoutPlanner::has_room_for_compaction() const {
+  return !are_large_merges_paused_ && !is_compaction_postponed_ &&
+         budget_.get_spare_count() >= budget_.get_piece_count() &&
+         std::ranges::none_of(layouts_, [&](const InstalledLayout& installed) {
+           return installed.needs_rebuild && installed.initial_row_count > budget_.get_piece_count();
+         });
+}
+
+void LayoutPlanner::update_missing_memory() {
+  missing_memory_bytes_ = 0;
+  // The layouts are ordered by falling size, so the smallest that waits is the last.
+  for (const InstalledLayout& installed : layouts_) {
+    if (installed.needs_rebuild && installed.row_count > budget_.get_allocatable_count() &&
+        !has_large_merge()) {
+      missing_memory_bytes_ = static_cast<size_t>(
+          (installed.row_count + budget_.building_count - budget_.free_count) * build_bytes_per_row_);
+    }
   }
 }
 
@@ -153,7 +227,7 @@ void LayoutPlanner::finish_job(const LayoutJobPointer& job) {
   });
   retired_objects_.insert(retired_objects_.end(), job->old_layouts.begin(), job->old_layouts.end());
   if (layout->row_count > 0) {
-    layouts_.push_back({layout, job->row_count, job->row_count});
+    layouts_.push_back({layout, job->row_count, job->row_count, layout->get_size_bytes()});
   }
   for (const auto& [link, end] : job->flushed_ends) {
     if (const auto member = members_.find(link->get_id()); member != members_.end()) {
@@ -249,6 +323,7 @@ void LayoutPlanner::start_flush(LayoutJob::Kind kind, std::span<Member* const> m
     return;
   }
   LayoutJob job{.kind = kind};
+  max_row_count = std::min(max_row_count, static_cast<size_t>(budget_.get_allocatable_count()));
   size_t row_count = 0;
   const auto is_full = [&] {
     return row_count >= max_row_count || job.ranges.size() == LayoutEntry::kMaxSegmentCount;
@@ -289,9 +364,12 @@ bool LayoutPlanner::has_unrepaired_damage(const Layout& layout) const {
   return has_rows;
 }
 
-bool LayoutPlanner::needs_rebuild(const InstalledLayout& installed, const WriteActivity& activity) const {
+bool LayoutPlanner::needs_rebuild(const InstalledLayout& installed, bool expects_deletions) const {
+  // A later rebuild has fewer rows to copy, so it is postponed for as long as it fits in the budget.
+  const bool is_postponed =
+      expects_deletions && installed.row_count < budget_.get_spare_count_without_builds();
   if (installed.row_count <
-      (activity.is_loading ? kMinUrgentLiveShare : kMinLiveShare) * installed.initial_row_count) {
+      (is_postponed ? kMinUrgentLiveShare : kMinLiveShare) * installed.initial_row_count) {
     return true;
   }
   // A shard that has left the node leaves nothing in its memory.
@@ -313,7 +391,7 @@ bool LayoutPlanner::is_merge_paused(double row_count) const {
   return are_large_merges_paused_ && get_size_class(row_count) >= kMinPausedSizeClass;
 }
 
-bool LayoutPlanner::start_merge(const WriteActivity& activity) {
+bool LayoutPlanner::start_merge(const WriteActivity& activity, bool is_bulk) {
   std::vector<InstalledLayout*> layouts;
   std::vector<MergeCandidate> candidates;
   double total_row_count = 0;
@@ -322,19 +400,14 @@ bool LayoutPlanner::start_merge(const WriteActivity& activity) {
     installed.is_merge_deferred = false;
     if (!has_unrepaired_damage(*installed.layout) && !installed.is_merging) {
       layouts.push_back(&installed);
-      candidates.push_back(
-          {installed.row_count, installed.layout->ranges.size(), needs_rebuild(installed, activity)});
+      candidates.push_back({installed.row_count, installed.layout->ranges.size(), installed.needs_rebuild});
     }
   }
-  const bool is_compacting = std::ranges::any_of(members_, [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.rows.segments, [&](const SegmentView& view) {
-      return has_rows_to_compact(view, options_.segment_capacity);
-    });
-  });
+  const double mergeable_row_count = budget_.get_mergeable_count();
   MergePolicy policy{
-      .max_row_count = get_max_row_count(total_row_count),
+      .max_row_count = std::min(get_max_row_count(total_row_count), mergeable_row_count),
       .small_row_count = kSmallLayoutFlushCount * static_cast<double>(options_.cells.flush_row_count),
-      .is_bulk = activity.rows_per_second >= options_.cells.min_bulk_rows_per_second || is_compacting};
+      .is_bulk = is_bulk};
   if (activity.is_loading) {
     MergePolicy later_policy = policy;
     later_policy.is_bulk = false;
@@ -343,14 +416,18 @@ bool LayoutPlanner::start_merge(const WriteActivity& activity) {
       layouts[index]->is_merge_deferred = true;
     }
     // The memory of a larger merge would be added to that of the load's buffers.
-    policy.max_row_count = static_cast<double>(options_.max_layout_row_count);
+    policy.max_row_count = std::min(static_cast<double>(options_.max_layout_row_count), mergeable_row_count);
     policy.is_loading = true;
   }
   const std::vector<size_t> indexes = policy.choose_merge(candidates, [&](double row_count) {
-    return !is_merge_paused(row_count) && std::ranges::none_of(jobs_, [&](const LayoutJobPointer& job) {
-      return job->kind == LayoutJob::Kind::kMerge &&
-             get_size_class(job->row_count) == get_size_class(row_count);
-    });
+    // Only a rebuild can be larger than the budget allows. It frees memory, so it runs by itself.
+    const bool has_room = row_count <= mergeable_row_count ||
+                          (row_count <= budget_.get_allocatable_count() && !has_large_merge());
+    return has_room && !is_merge_paused(row_count) &&
+           std::ranges::none_of(jobs_, [&](const LayoutJobPointer& job) {
+             return job->kind == LayoutJob::Kind::kMerge &&
+                    get_size_class(job->row_count) == get_size_class(row_count);
+           });
   });
   if (indexes.empty()) {
     return false;
@@ -375,6 +452,7 @@ bool LayoutPlanner::start_merge(const WriteActivity& activity) {
 void LayoutPlanner::start_job(LayoutJob job) {
   join_ranges(job.ranges);
   job.row_count = estimate_live_rows(job.ranges);
+  budget_.building_count += job.row_count;
   job.is_heavy = job.kind == LayoutJob::Kind::kMerge && get_size_class(job.row_count) > 0;
   std::vector<SegmentView> views(job.ranges.size());
   std::ranges::transform(job.ranges, views.begin(),

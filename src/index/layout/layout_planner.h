@@ -2,7 +2,7 @@
 //
 // New rows keep their encoded vectors only until a flush has put them in a layout. Layouts are then merged,
 // as the tables of a log-structured merge tree are. A flush never waits for a merge, nor a small merge for a
-// large one, because each would slow down all searches meanwhile.
+// large one, because each would slow down all searches meanwhile. Large merges share a RowBudget.
 #pragma once
 
 #include <map>
@@ -10,6 +10,7 @@
 #include "index/layout/layout_member.h"
 #include "index/layout/layout_set.h"
 #include "index/layout/load_detector.h"
+#include "index/layout/row_budget.h"
 #include "index/shard_index_options.h"
 
 namespace driftless {
@@ -63,6 +64,18 @@ class LayoutPlanner {
   // See ShardIndex.
   size_t count_rows_awaiting_layout(uint64_t member_id) const;
 
+  // These are as of the last update_plan().
+  const RowBudget& get_budget() const { return budget_; }
+  // A moved row stays in its old layout, so compaction waits while that has to be rebuilt. It also
+  // waits for the end of bulk writes, unless the segments have more deleted rows than live ones.
+  bool has_room_for_compaction() const;
+  // True if large changes by filter should slow down until a running merge has freed its old layouts.
+  bool is_waiting_for_merge() const {
+    return budget_.get_spare_count_beside_writes() < 0 && has_large_merge();
+  }
+  // Returns what a due rebuild lacks, or zero.
+  size_t get_missing_memory_bytes() const { return missing_memory_bytes_; }
+
  private:
   struct Member {
     bool has_cells() const { return rows.scorer && rows.scorer->find_cell_axes() != nullptr; }
@@ -80,6 +93,8 @@ class LayoutPlanner {
     LayoutPointer layout;
     double initial_row_count;  // LayoutJob::row_count.
     double row_count;          // The same estimate, at the last update.
+    size_t size_bytes;
+    bool needs_rebuild = false;
     bool is_merging = false;
     bool is_merge_deferred = false;  // Until the end of a load.
   };
@@ -97,6 +112,8 @@ class LayoutPlanner {
   void drop_deleted_layouts();
   void cancel_outdated_jobs();
   void remove_job(const LayoutJobPointer& job);
+  void update_budget(const WriteActivity& activity, TimePoint now);
+  bool has_large_merge() const;
 
   // The most rows that a layout may have on a node with total_row_count.
   double get_max_row_count(double total_row_count) const;
@@ -104,11 +121,12 @@ class LayoutPlanner {
   void start_restore_flush(std::span<Member* const> restored_members, TimePoint now);
   void start_flush(LayoutJob::Kind kind, std::span<Member* const> members, size_t max_row_count);
   // Returns false if none is due.
-  bool start_merge(const WriteActivity& activity);
+  bool start_merge(const WriteActivity& activity, bool is_bulk);
   void start_job(LayoutJob job);
   // Returns true if the layout's damaged partitions still have rows, whose vectors cannot be read.
   bool has_unrepaired_damage(const Layout& layout) const;
-  bool needs_rebuild(const InstalledLayout& installed, const WriteActivity& activity) const;
+  bool needs_rebuild(const InstalledLayout& installed, bool expects_deletions) const;
+  void update_missing_memory();
   // At most one merge of each class runs.
   size_t get_size_class(double row_count) const;
   bool is_merge_paused(double row_count) const;
@@ -124,6 +142,12 @@ class LayoutPlanner {
   TimePoint restore_end_time_;
   TimePoint start_end_time_;
   bool are_large_merges_paused_ = false;
+  bool is_compaction_postponed_ = false;
+  RowBudget budget_;
+  double build_bytes_per_row_ = 0;
+  size_t free_memory_bytes_ = 0;
+  TimePoint next_memory_read_time_;
+  size_t missing_memory_bytes_ = 0;
 };
 
 }  // namespace driftless

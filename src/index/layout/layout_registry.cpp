@@ -14,4 +14,16 @@ std::shared_ptr<SharedLayouts> LayoutRegistry::acquire_layouts(SpaceId space,
   return layouts;
 }
 
+LayoutMemoryState LayoutRegistry::get_memory_state() {
+  LayoutMemoryState state;
+  const MutexLock lock(mutex_);
+  for (const auto& [space, reference] : layouts_) {
+    if (const std::shared_ptr<SharedLayouts> layouts = reference.lock()) {
+      state.is_waiting_for_merge |= layouts->is_waiting_for_merge();
+      state.missing_memory_bytes = std::max(state.missing_memory_bytes, layouts->get_missing_memory_bytes());
+    }
+  }
+  return state;
+}
+
 }  // namespace driftless

@@ -54,6 +54,24 @@ void SharedLayouts::update_plan_if_due() {
     return !job->is_heavy && job->kind != LayoutJob::Kind::kRestoreFlush;
   });
   unflushed_row_count_ = planner_.get_unflushed_row_count();
+  is_waiting_for_merge_ = planner_.is_waiting_for_merge();
+  missing_memory_bytes_ = planner_.get_missing_memory_bytes();
+  const auto piece_row_count = static_cast<size_t>(planner_.get_budget().get_piece_count());
+  max_compacted_segment_count_ = planner_.has_room_for_compaction()
+                                     ? std::max<size_t>(1, piece_row_count / options_.segment_capacity)
+                                     : 0;
+}
+
+CompactionReservation SharedLayouts::reserve_compaction(size_t segment_count) {
+  const size_t max_count = max_compacted_segment_count_;
+  // An extraction reads all layouts however few segments it has, so it waits for room for all of them.
+  segment_count = std::min(segment_count, max_count);
+  size_t total_count = compacted_segment_count_;
+  if (segment_count == 0 || total_count + segment_count > max_count ||
+      !compacted_segment_count_.compare_exchange_strong(total_count, total_count + segment_count)) {
+    return nullptr;
+  }
+  return {&compacted_segment_count_, CompactionRelease{segment_count}};
 }
 
 bool SharedLayouts::run_step(const LayoutMember& member, MaintenanceScope scope) {

@@ -8,6 +8,14 @@ namespace driftless {
 
 class WorkspacePool;
 
+// Its destruction subtracts its segments from the count that it points to.
+struct CompactionRelease {
+  void operator()(std::atomic<size_t>* total_count) const { *total_count -= segment_count; }
+
+  size_t segment_count = 0;
+};
+using CompactionReservation = std::unique_ptr<std::atomic<size_t>, CompactionRelease>;
+
 // Thread-safe. The maintenance steps of its members do its work. Their writers and searches never wait for
 // it.
 class SharedLayouts {
@@ -28,11 +36,18 @@ class SharedLayouts {
   void verify_next_part();
   size_t count_rows_awaiting_layout(const LayoutMember& member);
 
+  // Returns a reservation for the compaction of up to segment_count segments, whose vectors are in memory
+  // twice until it ends. Returns null if the compaction has to wait. It must not outlive this object.
+  CompactionReservation reserve_compaction(size_t segment_count);
+
   // These are as of the last step, and take no lock.
   bool has_heavy_job() const { return has_heavy_job_; }
   bool has_light_job() const { return has_light_job_; }
   bool is_loading() const { return is_loading_; }
   size_t get_unflushed_row_count() const { return unflushed_row_count_; }
+  // See LayoutPlanner.
+  bool is_waiting_for_merge() const { return is_waiting_for_merge_; }
+  size_t get_missing_memory_bytes() const { return missing_memory_bytes_; }
 
  private:
   void update_plan_if_due() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -58,6 +73,11 @@ class SharedLayouts {
   std::atomic<bool> is_loading_ = options_.defers_layouts_during_load;
   std::atomic<size_t> unflushed_row_count_ = 0;
   std::atomic<size_t> check_count_ = 0;
+  std::atomic<bool> is_waiting_for_merge_ = false;
+  std::atomic<size_t> missing_memory_bytes_ = 0;
+  // For all members together. The limit is zero while no compaction may start.
+  std::atomic<size_t> max_compacted_segment_count_ = 0;
+  std::atomic<size_t> compacted_segment_count_ = 0;
 };
 
 }  // namespace driftless

@@ -127,6 +127,81 @@ struct TestNode {
   ScanEngine engine{{.thread_count = 2}};
 };
 
+// Counts the live rows whose vectors the segments hold.
+size_t count_segment_vectors(const TestNode& node) {
+  size_t row_count = 0;
+  for (const std::unique_ptr<MirroredIndex>& shard : node.shards) {
+    for (const IndexSnapshotPointer snapshot = shard->index.peek_snapshot();
+         const SegmentView& view : snapshot->get_segments()) {
+      row_count += view.vectors ? view.row_count - view.deletion_count : 0;
+    }
+  }
+  return row_count;
+}
+
+// Deletes 4 of 10 rows in every shard, and returns how many are left.
+size_t delete_scattered_rows(TestNode& node, size_t row_count_per_shard) {
+  size_t live_count = 0;
+  for (size_t shard = 0; shard < node.shards.size(); ++shard) {
+    for (size_t row = 0; row < row_count_per_shard; ++row) {
+      if (row % 10 < 4) {
+        node.shards[shard]->erase(fmt::format("{}-{}", row, shard));
+      }
+    }
+    node.shards[shard]->index.publish();
+    live_count += node.shards[shard]->reference.size();
+  }
+  return live_count;
+}
+
+TEST(LayoutMemoryTest, compacts_a_few_segments_of_the_node_at_a_time) {
+  constexpr size_t kRowCountPerShard = 2048;
+  TestNode node(8);
+  node.load_rows(kRowCountPerShard);
+  const size_t live_count = delete_scattered_rows(node, kRowCountPerShard);
+  size_t max_vector_count = 0;
+  for (bool has_worked = true; std::exchange(has_worked, false);) {
+    for (const std::unique_ptr<MirroredIndex>& shard : node.shards) {
+      has_worked |= shard->index.run_maintenance_step();
+      max_vector_count = std::max(max_vector_count, count_segment_vectors(node));
+    }
+  }
+  // The open segment of each shard keeps its vectors.
+  EXPECT_LT(max_vector_count, live_count / 3);
+  for (const std::unique_ptr<MirroredIndex>& shard : node.shards) {
+    for (const IndexSnapshotPointer snapshot = shard->index.peek_snapshot();
+         const SegmentView& view : snapshot->get_segments()) {
+      EXPECT_EQ(view.deletion_count, 0);
+    }
+  }
+  EXPECT_LT(node.count_layout_rows(), live_count * 4 / 3);
+  node.check_queries(node.get_versions(), 10);
+}
+
+TEST(LayoutMemoryTest, rebuild_waits_for_free_memory) {
+  constexpr size_t kRowCountPerShard = 2048;
+  size_t free_bytes = SIZE_MAX;
+  ShardIndexOptions options = kSmallOptions;
+  options.read_free_memory_bytes = [&] { return free_bytes; };
+  TestNode node(2, options);
+  node.load_rows(kRowCountPerShard);
+  free_bytes = 0;
+  // The planner keeps its last reading for a while.
+  std::this_thread::sleep_for(std::chrono::milliseconds(250));
+  const size_t live_count = delete_scattered_rows(node, kRowCountPerShard);
+  node.finish_maintenance();
+  EXPECT_GT(node.registry.get_memory_state().missing_memory_bytes, 0);
+  EXPECT_GT(node.count_layout_rows(), live_count * 4 / 3);
+  node.check_queries(node.get_versions(), 10);
+
+  free_bytes = SIZE_MAX;
+  EXPECT_TRUE(wait_until([&] {
+    node.finish_maintenance();
+    return node.count_layout_rows() < live_count * 4 / 3;
+  }));
+  EXPECT_EQ(node.registry.get_memory_state().missing_memory_bytes, 0);
+}
+
 class SharedHistoryTest : public testing::TestWithParam<int> {
  protected:
   static constexpr size_t kShardCount = 6;

@@ -7,8 +7,11 @@ namespace {
 
 // Bounds the time and memory of one step where passages are long.
 constexpr size_t kMaxPartitionVectorBytes = size_t{16} << 20;
-// An arranged row takes 32 bytes until its partition is built, so a batch has rows for this many partitions.
-constexpr size_t kBatchPartitionCount = 64;
+// An arranged row takes 32 bytes until its partition is built, so a batch has a share of the layout's rows,
+// within these numbers of partitions.
+constexpr size_t kMinBatchCount = 4;
+constexpr size_t kMinBatchPartitionCount = 16;
+constexpr size_t kMaxBatchPartitionCount = 64;
 // Of the time to build a layout.
 constexpr double kArrangementShare = 0.25;
 
@@ -27,7 +30,6 @@ CellBuilder::CellBuilder(std::vector<SegmentRange> ranges, std::vector<SegmentVi
     : scorer_(std::move(scorer)),
       axes_(*scorer_->find_cell_axes()),
       max_tile_count_(std::min(kMaxPartitionTileCount, options.partition_tile_count)),
-      batch_row_count_(kBatchPartitionCount * max_tile_count_ * kTileRowCount),
       layout_(create_layout(std::move(ranges))),
       sources_(*layout_, std::move(segments), std::move(old_layouts), axes_),
       cell_rows_(axes_.cell_count),
@@ -80,9 +82,13 @@ size_t CellBuilder::start_next_batch() {
   phase_ = Phase::kArrange;
   const std::span<const uint32_t> cells(batch_cells_.data() + batch_cells_.size(),
                                         cell_order_.data() + cell_order_.size());
+  const size_t partition_row_count = max_tile_count_ * kTileRowCount;
+  const size_t batch_row_count =
+      std::clamp(layout_->row_count / kMinBatchCount, kMinBatchPartitionCount * partition_row_count,
+                 kMaxBatchPartitionCount * partition_row_count);
   size_t cell_count = 0;
   size_t row_count = 0;
-  while (cell_count < cells.size() && row_count < batch_row_count_) {
+  while (cell_count < cells.size() && row_count < batch_row_count) {
     row_count += cell_rows_[cells[cell_count++]].size();
   }
   batch_cells_ = cells.first(cell_count);

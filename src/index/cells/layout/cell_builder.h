@@ -46,7 +46,6 @@ class CellBuilder : public BuildJob {
   const SpaceScorerPointer scorer_;
   const CellAxes& axes_;
   const size_t max_tile_count_;
-  const size_t batch_row_count_;
   const std::shared_ptr<CellLayout> layout_;
   const SourceRows sources_;
 
