@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: "A storage failure took the replicas on {{ $labels.instance }} out."
           action: "Read the node's log. Free space, or replace the disk. The node retries by itself."
+      - alert: DriftlessResourceShortage
+        expr: max(driftless_cluster_shortages) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes, moves, splits or an upgrade wait for disk space or memory."
+          action: "`driftless status` names the nodes and what they lack. Enlarge them, add nodes, or delete passages."
       - alert: DriftlessKeysUnverified
         expr: driftless_gateway_keys_verified == 0
         for: 1m

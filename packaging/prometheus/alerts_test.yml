@@ -77,3 +77,14 @@ tests:
       - expr: 'count(ALERTS{alertname=~"Driftless(ShardUnwritable|AuditLogFailing)", alertstate="firing"})'
         eval_time: 8m
         exp_samples: [{value: 2}]
+
+  - name: a lasting shortage fires
+    interval: 1m
+    input_series:
+      - {series: 'driftless_cluster_shortages{instance="a"}', values: 0x4 1x5}
+      - {series: 'driftless_cluster_shortages{instance="b"}', values: 0x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="DriftlessResourceShortage"})', eval_time: 4m, exp_samples: []}
+      - expr: 'count(ALERTS{alertname="DriftlessResourceShortage", alertstate="firing"})'
+        eval_time: 8m
+        exp_samples: [{value: 1}]

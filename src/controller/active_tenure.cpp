@@ -289,7 +289,8 @@ void ActiveTenure::advance_time(Duration elapsed) {
   }
   if (Clock::now() >= next_metrics_time_ && !coordinator_->is_warming_up()) {
     next_metrics_time_ = Clock::now() + kMetricsInterval;
-    publish_cluster_metrics(&coordinator_->get_model(), coordinator_->get_etcd_members());
+    publish_cluster_metrics(&coordinator_->get_model(), coordinator_->get_etcd_members(),
+                            coordinator_->list_shortages().size());
   }
 }
 

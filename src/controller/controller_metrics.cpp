@@ -67,8 +67,8 @@ void publish_zone_metrics(const ClusterModel& model, std::span<const EtcdMemberS
 
 }  // namespace
 
-void publish_cluster_metrics(const ClusterModel* active_model,
-                             std::span<const EtcdMemberState> etcd_members) {
+void publish_cluster_metrics(const ClusterModel* active_model, std::span<const EtcdMemberState> etcd_members,
+                             size_t shortage_count) {
   // It is 1 only while the other gauges describe the cluster.
   prometheus::Gauge& active_gauge = get_gauge("controller_active", "1 on the active controller");
   if (active_model == nullptr) {
@@ -92,6 +92,8 @@ void publish_cluster_metrics(const ClusterModel* active_model,
   const proto::ClusterTotals totals = model.compute_totals();
   set_gauge("passages", "Passages in all shards", totals.passage_count());
   set_gauge("drift_alarms", "Confirmed drifts since the cluster was created", totals.drift_alarm_count());
+  set_gauge("shortages", "Kinds of work that wait or are refused for lack of disk space or memory",
+            shortage_count);
   set_gauge("upgrading", "1 while a target space is being built", model.cluster.spaces().has_target());
   active_gauge.Set(active_model == nullptr ? 0 : 1);
 }

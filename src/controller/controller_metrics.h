@@ -6,6 +6,7 @@
 namespace driftless {
 
 // model is null when a tenure has ended, or has not begun.
-void publish_cluster_metrics(const ClusterModel* model, std::span<const EtcdMemberState> etcd_members = {});
+void publish_cluster_metrics(const ClusterModel* model, std::span<const EtcdMemberState> etcd_members = {},
+                             size_t shortage_count = 0);
 
 }  // namespace driftless

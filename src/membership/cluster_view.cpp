@@ -73,6 +73,7 @@ void ClusterView::apply_update(const proto::ViewUpdate& update) {
     proto::ShardAssignment& known = assignments[shard];
     known.set_requested_split_stage(assignment.requested_split_stage());
     known.set_has_repair_grant(assignment.has_repair_grant());
+    known.set_is_disk_full(assignment.is_disk_full());
     known.clear_requested_floors();
     if (assignment.has_requested_floors()) {
       *known.mutable_requested_floors() = assignment.requested_floors();

@@ -39,6 +39,9 @@ proto::HeartbeatRequest ReportEncoder::encode_report(proto::MemberReport report)
   delta.mutable_quarantined_shards()->Swap(report.mutable_quarantined_shards());
   delta.set_has_suspect_tables(report.has_suspect_tables());
   delta.set_oldest_file_operation_id(report.oldest_file_operation_id());
+  if (report.has_resources()) {
+    delta.mutable_resources()->Swap(report.mutable_resources());
+  }
   delta.mutable_probes()->Swap(report.mutable_probes());
   delta.mutable_embedder()->Swap(report.mutable_embedder());
   for (int index = 0; index < std::min(report.incidents_size(), kMaxIncidentCount); ++index) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/cluster_version.h"
 #include "embedding/model/model_builder.h"
 #include "membership/initial_model.h"
 #include "migration/moves/stored_state.h"
@@ -37,26 +38,33 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
                        .is_throttled = options_.is_repair_throttled,
                        .may_copy_vectors = options_.may_copy_vectors,
                        .credentials = options_.credentials,
-                       .on_change = [this] { control_.request_heartbeat(); }}),
-      host_(
-          {.name = options_.name,
-           .data_directory = options_.data_directory,
-           .credentials = options_.credentials,
-           .thread_count = options_.scan.thread_count,
-           .replication = options_.replication,
-           .migration = &get_storage_migration(),
-           .restrictions = &wall_source_,
-           .open_vectors =
-               [this](std::shared_ptr<ShardStore> store, VectorReplicaHooks hooks) {
-                 hooks.hide_rows = hide_moving_rows;
-                 return vector_manager_.open_replica(std::move(store), std::move(hooks));
-               },
-           .find_unconfirmed_pause = [this] { return pause_monitor_.find_unconfirmed_pause(Clock::now()); }},
-          loop_, control_.get_view_store(), is_database_corrupt,
-          {.on_failure = std::move(on_failure),
-           .request_heartbeat = [this] { control_.request_heartbeat(); },
-           .on_migrated_database =
-               std::bind_front(&KeyReplica::report_previous_value_rules, &control_.get_keys())}),
+                       .on_change = [this] { control_.request_heartbeat(); },
+                       .has_room_for_upgrade = [this] { return resource_monitor_.has_room_for_upgrade(); }}),
+      host_({.name = options_.name,
+             .data_directory = options_.data_directory,
+             .credentials = options_.credentials,
+             .thread_count = options_.scan.thread_count,
+             .replication = options_.replication,
+             .migration = &get_storage_migration(),
+             .restrictions = &wall_source_,
+             .open_vectors =
+                 [this](std::shared_ptr<ShardStore> store, VectorReplicaHooks hooks) {
+                   hooks.hide_rows = hide_moving_rows;
+                   return vector_manager_.open_replica(std::move(store), std::move(hooks));
+                 },
+             .find_unconfirmed_pause = [this] { return pause_monitor_.find_unconfirmed_pause(Clock::now()); },
+             .should_throttle_changes =
+                 [this] {
+                   return !resource_monitor_.has_room_for_bulk_changes() ||
+                          vector_manager_.get_layout_memory_state().is_waiting_for_merge;
+                 },
+             .on_snapshot_shortage =
+                 [this](ShardId shard) { resource_monitor_.record_waiting_snapshot(shard); }},
+            loop_, control_.get_view_store(), is_database_corrupt,
+            {.on_failure = std::move(on_failure),
+             .request_heartbeat = [this] { control_.request_heartbeat(); },
+             .on_migrated_database =
+                 std::bind_front(&KeyReplica::report_previous_value_rules, &control_.get_keys())}),
       write_service_(host_, loop_, change_runner_, options_.scan.thread_count),
       passage_service_(host_, loop_, options_.scan.thread_count),
       text_workers_(host_, options_.scan.thread_count),
@@ -168,6 +176,11 @@ proto::MemberReport NodeInstance::collect_report() {
     if (data) {
       status.set_passage_count(count_visible_passages(data->store->get_state()));
     }
+  }
+  if (has_cluster_version(ClusterVersion::kRelease040)) {
+    *report.mutable_resources() = resource_monitor_.get_resources();
+    report.mutable_resources()->set_missing_rebuild_memory_bytes(
+        vector_manager_.get_layout_memory_state().missing_memory_bytes);
   }
   floor_service_.add_to_report(report);
   split_service_.add_to_report(report);

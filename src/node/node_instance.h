@@ -13,6 +13,7 @@
 #include "node/floor_service.h"
 #include "node/loop_monitor.h"
 #include "node/node_options.h"
+#include "node/resource_monitor.h"
 #include "node/sample_service.h"
 #include "node/schema_service.h"
 #include "node/shutdown_handover.h"
@@ -50,6 +51,7 @@ class NodeInstance {
   SuspensionMonitor suspension_monitor_;
   WarmUpTracker warm_up_tracker_;  // Used on the thread of control_.
   ShutdownHandover handover_;
+  ResourceMonitor resource_monitor_{get_database_path(options_.data_directory)};
   RpcServer server_;
   ControlClient control_;
   WallSource wall_source_{control_.get_keys(), [this] { control_.request_heartbeat(); }};

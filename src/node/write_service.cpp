@@ -39,6 +39,12 @@ Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch 
   return encode_write_payload(std::move(is_redacted ? expanded : batch));
 }
 
+bool adds_data(const proto::WriteBatch& batch) {
+  return !std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete) ||
+         std::ranges::any_of(batch.documents(), &proto::DocumentMutation::has_replacement) ||
+         batch.filter_change().start().definition().has_update();
+}
+
 uint64_t get_epoch(const ReplicaDriver& driver) {
   return driver.get_replica()->get_configuration().epoch();
 }
@@ -123,6 +129,10 @@ Result<ReplicaDataPointer> WriteService::admit_write(const proto::WriteRequest& 
   const ShardId shard{request.ticket().shard()};
   const Result<ReplicaDriver*> driver = find_primary(shard);
   DRIFTLESS_RETURN_IF_ERROR(driver);
+  if (host_.is_disk_full(shard) && adds_data(request.batch())) {
+    return make_error(ErrorCode::kOverloaded, "the disks of shard {} are full, so it accepts only deletes",
+                      to_underlying(shard));
+  }
   for (const proto::Mutation& mutation : request.batch().mutations()) {
     DRIFTLESS_RETURN_IF_ERROR(host_.check_shard_of_id(mutation.id(), shard));
   }

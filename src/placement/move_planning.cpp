@@ -31,7 +31,9 @@ class MovePlanner {
         replica_counts_(count_replicas(input)),
         incoming_counts_(input.nodes.size()),
         outgoing_counts_(input.nodes.size()),
+        rooms_(input.rooms),
         zone_receivers_(rule.get_zone_count()) {
+    rooms_.resize(input.nodes.size(), kUnknownRoom);
     for (const ShardCondition& shard : input.shards) {
       for (const NodeIndex node : shard.incoming_nodes) {
         count_transfer(shard, node);
@@ -44,7 +46,7 @@ class MovePlanner {
     }
   }
 
-  std::vector<ReplicaMove> plan_moves() && {
+  MovePlan plan_moves() && {
     bool is_stable = true;
     for (NodeIndex node = 0; node < input_.nodes.size(); ++node) {
       is_stable &= is_eligible(node) || replica_counts_[node] == 0;
@@ -60,12 +62,15 @@ class MovePlanner {
         }
       }
     }
-    return std::move(moves_);
+    return {std::move(moves_), std::move(blocked_moves_)};
   }
 
  private:
   bool is_eligible(NodeIndex node) const { return input_.nodes[node] == NodeCondition::kEligible; }
   bool is_busy(NodeIndex node) const { return incoming_counts_[node] >= kMaxMovesPerNode; }
+  bool lacks_room(size_t shard, NodeIndex node) const {
+    return !input_.shards[shard].footprint.fits_in(rooms_[node]);
+  }
   bool can_send(const ShardCondition& shard) const {
     return !shard.primary || outgoing_counts_[*shard.primary] < kMaxMovesPerNode;
   }
@@ -105,7 +110,9 @@ class MovePlanner {
           continue;
         }
         if (const std::optional<NodeIndex> destination = choose_replacement(shard, source)) {
-          if (!is_busy(*destination)) {
+          if (lacks_room(shard, *destination)) {
+            block_move(shard, *destination);
+          } else if (!is_busy(*destination)) {
             add_move(shard, source, *destination);
           }
           return;
@@ -114,21 +121,23 @@ class MovePlanner {
     }
   }
 
-  // Prefers a node of the target, and then the least loaded, even if the move has to wait for it.
+  // Prefers a node of the target, and then the least loaded, even if the move has to wait for it. The result
+  // lacks room only if all nodes do.
   std::optional<NodeIndex> choose_replacement(size_t shard, NodeIndex source) const {
-    std::optional<std::tuple<size_t, bool, bool, size_t, bool, NodeIndex>> best;
+    std::optional<std::tuple<bool, size_t, bool, bool, size_t, bool, NodeIndex>> best;
     const auto consider_nodes = [&](std::span<const NodeIndex> nodes, bool is_target) {
       for (const NodeIndex node : nodes) {
         if ((!is_target || is_eligible(node)) && rule_.can_replace(input_.placement[shard], source, node) &&
             !contains(input_.shards[shard].failed_nodes, node)) {
-          const std::tuple rank(count_excess_after(shard, source, node), !is_eligible(node), !is_target,
-                                is_target ? 0 : replica_counts_[node], is_busy(node), node);
+          const std::tuple rank(lacks_room(shard, node), count_excess_after(shard, source, node),
+                                !is_eligible(node), !is_target, is_target ? 0 : replica_counts_[node],
+                                is_busy(node), node);
           best = std::min(best.value_or(rank), rank);
         }
       }
     };
     consider_nodes(get_target_nodes(shard), true);
-    if (!best) {
+    if (!best || std::get<0>(*best)) {
       // While a zone is down, this rejects the nodes of each other zone at once.
       for (const std::vector<NodeIndex>& nodes : zone_receivers_) {
         if (!nodes.empty() && (contains(input_.placement[shard], nodes.front()) ||
@@ -167,19 +176,31 @@ class MovePlanner {
       moves_.push_back({shard, replicas.front(), replicas.front(), {target.begin(), target.end()}});
       return;
     }
-    std::optional<std::tuple<size_t, size_t, NodeIndex, NodeIndex>> best;
+    std::optional<std::tuple<bool, size_t, size_t, NodeIndex, NodeIndex>> best;
     for (const NodeIndex source : replicas) {
       for (const NodeIndex destination : target) {
         if (!contains(target, source) && rule_.can_replace(replicas, source, destination)) {
-          const std::tuple rank(count_excess_after(shard, source, destination), incoming_counts_[destination],
+          const std::tuple rank(lacks_room(shard, destination),
+                                count_excess_after(shard, source, destination), incoming_counts_[destination],
                                 source, destination);
           best = std::min(best.value_or(rank), rank);
         }
       }
     }
-    if (best && !is_busy(std::get<3>(*best)) && can_send(input_.shards[shard])) {
-      add_move(shard, std::get<2>(*best), std::get<3>(*best));
+    if (!best) {
+      return;
     }
+    const auto [is_blocked, excess_count, incoming_count, source, destination] = *best;
+    if (is_blocked) {
+      block_move(shard, destination);
+    } else if (!is_busy(destination) && can_send(input_.shards[shard])) {
+      add_move(shard, source, destination);
+    }
+  }
+
+  void block_move(size_t shard, NodeIndex destination) {
+    blocked_moves_.push_back(
+        {shard, destination, input_.shards[shard].footprint.compute_shortage(rooms_[destination])});
   }
 
   void add_move(size_t shard, NodeIndex source, NodeIndex destination) {
@@ -192,6 +213,7 @@ class MovePlanner {
     std::ranges::stable_partition(replicas, [&](NodeIndex node) { return is_eligible(node); });
     ++replica_counts_[destination];
     --replica_counts_[source];
+    rooms_[destination] -= input_.shards[shard].footprint;
     count_transfer(input_.shards[shard], destination);
     moves_.push_back({shard, source, destination, std::move(replicas)});
   }
@@ -200,12 +222,14 @@ class MovePlanner {
   const MoveInput& input_;
   const std::optional<Placement>& target_;
   const size_t max_move_count_;
-  // These three are by node, and include the moves that are planned or in progress.
+  // These four are by node, and include the moves that are planned or in progress.
   std::vector<size_t> replica_counts_;
   std::vector<size_t> incoming_counts_;
   std::vector<size_t> outgoing_counts_;
+  std::vector<Footprint> rooms_;
   std::vector<std::vector<NodeIndex>> zone_receivers_;  // The eligible and fallback nodes of each zone.
   std::vector<ReplicaMove> moves_;
+  std::vector<BlockedMove> blocked_moves_;
 };
 
 }  // namespace
@@ -222,8 +246,8 @@ std::vector<NodeIndex> list_target_nodes(const MoveInput& input) {
   return nodes;
 }
 
-std::vector<ReplicaMove> plan_moves(const ZoneRule& rule, const MoveInput& input,
-                                    const std::optional<Placement>& target, size_t max_move_count) {
+MovePlan plan_moves(const ZoneRule& rule, const MoveInput& input, const std::optional<Placement>& target,
+                    size_t max_move_count) {
   return MovePlanner(rule, input, target, max_move_count).plan_moves();
 }
 

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "placement/footprint.h"
 #include "placement/zone_rule.h"
 
 namespace driftless {
@@ -32,12 +33,14 @@ struct ShardCondition {
   bool has_outgoing_voter = false;
   // Whether exactly the nodes of the replica set are in sync, with the preferred primary.
   bool is_converged = true;
+  Footprint footprint;  // Of one replica.
 };
 
 struct MoveInput {
   std::vector<NodeCondition> nodes;
   Placement placement;  // It includes the moves in progress.
   std::vector<ShardCondition> shards;
+  std::vector<Footprint> rooms;  // By node, after the moves in progress. Empty if there is no limit.
 };
 
 struct ReplicaMove {
@@ -48,13 +51,25 @@ struct ReplicaMove {
   ReplicaSet replicas;  // After the move.
 };
 
+// A move that waits, because none of its possible destinations has room.
+struct BlockedMove {
+  size_t shard = 0;
+  NodeIndex destination = 0;  // The preferred one.
+  Footprint shortage;
+};
+
+struct MovePlan {
+  std::vector<ReplicaMove> moves;
+  std::vector<BlockedMove> blocked_moves;
+};
+
 // Returns the nodes over which the target placement spreads the shards.
 std::vector<NodeIndex> list_target_nodes(const MoveInput& input);
 
-// Returns at most max_move_count moves, each of another shard and allowed by ZoneRule::can_replace. While a
-// node that is not eligible has replicas, they only replace displaced and failed replicas. target is unset
-// if list_target_nodes() cannot hold a shard.
-std::vector<ReplicaMove> plan_moves(const ZoneRule& rule, const MoveInput& input,
-                                    const std::optional<Placement>& target, size_t max_move_count);
+// Returns at most max_move_count moves, each of another shard, allowed by ZoneRule::can_replace, and to a
+// node with room. While a node that is not eligible has replicas, they only replace displaced and failed
+// replicas. target is unset if list_target_nodes() cannot hold a shard.
+MovePlan plan_moves(const ZoneRule& rule, const MoveInput& input, const std::optional<Placement>& target,
+                    size_t max_move_count);
 
 }  // namespace driftless

@@ -66,10 +66,12 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings, Mainten
       has_worked |= !is_heavy && space->vectors->run_index_maintenance(scope);
       continue;
     }
+    const bool is_paused = space->vectors->get_space() == SpaceId{settings.target().space()} &&
+                           !get_context().node.has_room_for_upgrade();
     has_worked |= space->vectors->run_diagnosis_step() || run_rewrite_step(*space) ||
                   (!is_repair_held && space->vectors->run_reinstall_step()) ||
-                  run_restore_step(*space->vectors, source_comparison_, space->donors) ||
-                  space->backfill.run_step(space->vectors);
+                  (!is_paused && (run_restore_step(*space->vectors, source_comparison_, space->donors) ||
+                                  space->backfill.run_step(space->vectors)));
     has_worked |= space->vectors->run_index_maintenance(is_heavy ? MaintenanceScope::kAll : scope);
   }
   has_heavy_work_ = has_heavy_work;

@@ -47,7 +47,8 @@ class VectorManager::State {
                 }
               },
               [this] { wake_workers(); },
-              [&engine] { return engine.get_queueing_delay(); }} {
+              [&engine] { return engine.get_queueing_delay(); },
+              options_.has_room_for_upgrade} {
     absl::Cleanup stop_on_failure = [this] { stop(); };
     loop_.post_periodically(kMetricsInterval, [this] { update_layout_gauge(); });
     workers_.emplace_back([this] { run_worker(MaintenanceScope::kAll); });
@@ -97,6 +98,7 @@ class VectorManager::State {
   }
 
   VectorCache& get_vector_cache() { return node_.vector_cache; }
+  LayoutMemoryState get_layout_memory_state() { return node_.layout_registry.get_memory_state(); }
   TimePoint get_last_heavy_work_time() const { return last_heavy_step_time_; }
 
   void start_deferred_merges() {
@@ -342,6 +344,10 @@ std::shared_ptr<VectorReplica> VectorManager::open_replica(std::shared_ptr<Shard
 
 VectorCache& VectorManager::get_vector_cache() {
   return state_->get_vector_cache();
+}
+
+LayoutMemoryState VectorManager::get_layout_memory_state() {
+  return state_->get_layout_memory_state();
 }
 
 TimePoint VectorManager::get_last_heavy_work_time() const {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "drift/drift_service.h"
+#include "index/layout/layout_registry.h"
 #include "index/scan_engine.h"
 #include "replica/vectors/repair_tracker.h"
 #include "replica/vectors/vector_replica.h"
@@ -27,6 +28,8 @@ struct VectorManagerOptions {
   RpcCredentials credentials;
   // Runs when some replica's state has changed. Any thread; must not block.
   Callback<void() const> on_change;
+  // The build of a model upgrade's space pauses while this is false. Any thread; must not block.
+  std::function<bool()> has_room_for_upgrade = [] { return true; };
 };
 
 // Thread-safe. `drift` and `engine` must outlive it.
@@ -47,6 +50,7 @@ class VectorManager {
   std::shared_ptr<VectorReplica> open_replica(std::shared_ptr<ShardStore> store, VectorReplicaHooks hooks);
 
   VectorCache& get_vector_cache();
+  LayoutMemoryState get_layout_memory_state();
 
   // Returns when the workers last advanced the restore of a large replica or a large merge.
   TimePoint get_last_heavy_work_time() const;

@@ -27,6 +27,10 @@ struct ReplicaHostOptions {
   std::function<std::shared_ptr<VectorReplica>(std::shared_ptr<ShardStore>, VectorReplicaHooks)> open_vectors;
   // See PauseMonitor. Runs on the loop's thread.
   std::function<PauseId()> find_unconfirmed_pause;
+  // Whether large changes by filter should slow down for lack of disk space or memory. Thread-safe.
+  std::function<bool()> should_throttle_changes = [] { return false; };
+  // A snapshot of the shard has not fitted on the disk. Thread-safe.
+  std::function<void(ShardId)> on_snapshot_shortage = [](ShardId /*shard*/) {};
 };
 
 }  // namespace driftless

@@ -164,7 +164,7 @@ void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_ove
       checkpoint_state_ = has_checkpoint ? CheckpointState::kTemporary : CheckpointState::kAbsent;
       environment_.storage =
           std::make_unique<NodeStorage>(std::move(database), environment_.view->settings.cluster_id(),
-                                        environment_.loop, environment_.options.credentials);
+                                        environment_.loop, environment_.options);
       // A shard that has moved meanwhile is reported too, and learns from the reply that it may be
       // deleted.
       for (const ShardId shard : shards) {

@@ -55,6 +55,14 @@ class ReplicaHost {
   // Requires an open database.
   const ClusterView& get_view() const { return *environment_.view; }
 
+  // See ShardAssignment.is_disk_full. Only a controller can end that state, so it needs one.
+  bool is_disk_full(ShardId shard) const {
+    const auto assignment = get_view().assignments.find(shard);
+    return environment_.is_controller_connected && assignment != get_view().assignments.end() &&
+           assignment->second.is_disk_full();
+  }
+  bool should_throttle_changes() const { return environment_.options.should_throttle_changes(); }
+
   // These three are thread-safe, and never block.
   // See MemberReport.quarantined_shards. database.corrupt must not be deleted while there are any.
   std::set<ShardId> list_quarantined_shards() const;

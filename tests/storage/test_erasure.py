@@ -296,12 +296,13 @@ def test_erasure_that_waits_for_disk_space_does_not_trim_the_log_again(start_clu
         faults.set_rule("space", "database", errno.ENOSPC)
         cluster.client.delete_passage(deleted[0])
         assert is_erasure_blocked(cluster, "too little disk space")
-        later = put_secret_passage(cluster)
+        later_id = secrets.token_hex(16)
+        cluster.client.delete_passage(later_id)  # A full disk admits no put.
         attempt_count = count_attempts()
         wait_until(lambda: count_attempts() > attempt_count, "the erasure is retried", timeout_s=120)
         cluster.kill_processes("node-0")
     rows = run_ldb(f"--db={get_database(cluster, 'node-0')}", "--column_family=log", "scan")
-    assert later[0].encode().hex().upper() in rows
+    assert later_id.encode().hex().upper() in rows
 
 
 def quarantine_linked_database(cluster, target, subdirectory="."):

@@ -180,6 +180,11 @@ void print_state(const json::object& state) {
   if (const json::value* zones = state.if_contains("zones"); zones != nullptr && !zones->as_array().empty()) {
     print_zones(zones->as_array());
   }
+  if (const json::value* shortages = state.if_contains("shortages")) {
+    for (const json::value& shortage : shortages->as_array()) {
+      fmt::print("shortage      {}\n", format_text(shortage));
+    }
+  }
   if (state.at("active_controller").is_null()) {
     fmt::print("              no controller answers, so this is the gateway's last known state\n");
   }

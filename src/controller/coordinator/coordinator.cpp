@@ -7,10 +7,12 @@
 
 #include "controller/coordinator/upgrade_progress.h"
 #include "controller/planning/disk_health.h"
+#include "controller/planning/node_capacity.h"
 #include "controller/planning/node_reachability.h"
 #include "controller/planning/release_upgrade.h"
 #include "controller/planning/repair_grants.h"
 #include "controller/planning/replica_health.h"
+#include "controller/planning/shard_splits.h"
 #include "controller/planning/upgrade_plan.h"
 #include "membership/cluster_view.h"
 
@@ -95,8 +97,21 @@ void Coordinator::advance_time(Duration elapsed, uint64_t unix_time_ms) {
     for (const ShardId shard : changed_shards) {
       handle_shard_change(shard);
     }
+    for (const ShardId shard : track_full_disks(model_)) {
+      for (const std::string& node : model_.get_shard(shard).subscribers) {
+        publish_assignment(shard, node);
+      }
+    }
   }
   has_unplanned_changes_ = true;
+}
+
+std::vector<std::string> Coordinator::list_shortages() const {
+  std::vector<std::string> shortages = list_node_shortages(model_);
+  shortages.push_back(move_planner_.get_shortage());
+  shortages.push_back(is_splitting(model_) ? plan_split_step(model_).shortage : "");
+  std::erase(shortages, "");
+  return shortages;
 }
 
 void Coordinator::erase_member(const std::string& name) {

@@ -69,6 +69,8 @@ class Coordinator {
   bool is_warming_up() const { return is_warming_up_; }
   bool is_accepting_commands() const;
   bool has_pending_moves() const { return move_planner_.plan_replica_moves(model_).get_record_count() > 0; }
+  // Returns a sentence for each kind of work that waits for disk space or memory.
+  std::vector<std::string> list_shortages() const;
   bool has_unplanned_changes() const { return has_unplanned_changes_; }
   ViewVersion get_view_version() const { return view_version_; }
   proto::ClusterSettings get_settings(proto::MemberRole role) const;

@@ -178,6 +178,7 @@ void Coordinator::raise_committed_point(ShardId shard, LogPoint point) {
 void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatRequest& request) {
   sender.embedder = request.report().embedder();
   sender.probes = request.report().probes();
+  sender.resources = request.report().resources();
   if (!request.report().is_opening_database()) {
     sender.stored_replica_count = request.report().stored_replica_count();
   }
@@ -320,6 +321,7 @@ proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const
       proto::ShardAssignment& assignment = *update.add_assignments();
       *assignment.mutable_configuration() = state.record->configuration();
       assignment.set_has_repair_grant(state.repair_grants.contains(receiver.member.name()));
+      assignment.set_is_disk_full(state.is_disk_full);
       assignment.set_requested_split_stage(state.requested_split_stage);
       if (shard == model_.floor_shard && !model_.floors.get_request().epochs().empty()) {
         *assignment.mutable_requested_floors() = model_.floors.get_request();

@@ -246,6 +246,7 @@ proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
   }
   state["split"] = format_split(model);
   add_node_details(model, coordinator.get_options().rebuild_timeout, state["nodes"].as_array());
+  state["shortages"] = json::value_from(coordinator.list_shortages());
   state["zones"] = format_zones(coordinator);
   state["upgrade"] = format_upgrade(model);
   state["release_upgrade"] = format_release_upgrade(model);

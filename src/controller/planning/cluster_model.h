@@ -63,6 +63,7 @@ struct MemberState {
   std::map<ShardId, proto::ReplicaStatus> replicas;
   proto::EmbedderReport embedder;
   proto::ProbeReport probes;
+  proto::NodeResources resources;
   bool has_corrupt_database = false;
   bool has_rebuild_grant = false;            // See HeartbeatResponse.
   std::map<ShardId, ClosedLog> closed_logs;  // See MemberReport.
@@ -95,6 +96,7 @@ struct ShardState {
   // The nodes that have the shard in assignment_versions.
   std::set<std::string> subscribers;
   std::set<std::string> repair_grants;
+  bool is_disk_full = false;                   // See ShardAssignment.
   std::map<std::string, ReplicaStall> stalls;  // By node.
   // The planner's reason why the shard cannot commit writes, or empty.
   std::string blocked_reason;

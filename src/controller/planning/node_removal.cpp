@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/planning/node_capacity.h"
 #include "controller/planning/node_table.h"
 #include "controller/planning/replica_health.h"
 #include "controller/planning/replica_moves.h"
@@ -145,6 +146,10 @@ Result<Decision> plan_drain(const ClusterModel& model, const std::string& node, 
   DRIFTLESS_RETURN_IF_ERROR(state);
   if (is_draining) {
     DRIFTLESS_RETURN_IF_ERROR(check_remaining_nodes(model, node));
+  }
+  // The replicas of a dead node move in any case.
+  if (is_draining && (*state)->member.is_alive() && !(*state)->record->is_draining()) {
+    DRIFTLESS_RETURN_IF_ERROR(NodeCapacity(model).check_drain(node));
   }
   Decision decision{
       .log_lines = {fmt::format("{} is {}", node, is_draining ? "draining" : "no longer draining")}};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/planning/node_capacity.h"
 #include "controller/planning/node_reachability.h"
 #include "controller/planning/node_table.h"
 #include "controller/planning/replica_health.h"
@@ -77,6 +78,7 @@ std::string describe_move(const ClusterModel& model, const NodeTable& nodes, con
 }  // namespace
 
 Decision ReplicaMovePlanner::plan_replica_moves(const ClusterModel& model) {
+  shortage_.clear();
   if (!std::ranges::all_of(model.list_shards(),
                            [](const ShardState& shard) { return shard.record.has_value(); })) {
     return {};
@@ -87,14 +89,17 @@ Decision ReplicaMovePlanner::plan_replica_moves(const ClusterModel& model) {
   }
   const std::span<const ShardId> shards = model.shard_map.get_shards();
   const NodeTable nodes(model);
+  const NodeCapacity capacity(model);
   MoveInput input;
   for (const std::string& name : nodes.get_names()) {
     input.nodes.push_back(get_node_condition(model, name, rebuild_timeout_));
+    input.rooms.push_back(capacity.get_room(name));
   }
   for (const ShardId id : shards) {
     const ShardState& shard = model.get_shard(id);
     input.placement.push_back(nodes.list_indexes(shard.record->desired_nodes()));
     input.shards.push_back(get_shard_condition(model, nodes, shard, rebuild_timeout_));
+    input.shards.back().footprint = capacity.get_footprint(id);
   }
   const std::vector<NodeIndex> target_nodes = list_target_nodes(input);
   const size_t shard_count = shards.size();
@@ -108,7 +113,14 @@ Decision ReplicaMovePlanner::plan_replica_moves(const ClusterModel& model) {
     target_ = plan_target_placement(nodes.get_rule(), target_nodes, input.placement);
   }
 
-  for (const ReplicaMove& move : plan_moves(nodes.get_rule(), input, target_, Decision::kMaxRecordCount)) {
+  const MovePlan plan = plan_moves(nodes.get_rule(), input, target_, Decision::kMaxRecordCount);
+  if (!plan.blocked_moves.empty()) {
+    const BlockedMove& move = plan.blocked_moves.front();
+    shortage_ = fmt::format("{} replicas wait for a node with room: {} lacks {} for shard {}",
+                            plan.blocked_moves.size(), nodes.get_names()[move.destination],
+                            format_footprint(move.shortage), to_underlying(shards[move.shard]));
+  }
+  for (const ReplicaMove& move : plan.moves) {
     if (!decision.has_capacity()) {
       break;
     }

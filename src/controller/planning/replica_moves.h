@@ -19,9 +19,12 @@ class ReplicaMovePlanner {
   // Returns changes of shards' desired nodes, each replacing at most one node. The replication planner
   // carries them out.
   Decision plan_replica_moves(const ClusterModel& model);
+  // Returns why moves of the last plan wait for disk space or memory, or an empty string.
+  const std::string& get_shortage() const { return shortage_; }
 
  private:
   Duration rebuild_timeout_;
+  std::string shortage_;
   // The target is kept until the names, zones, target nodes or number of shards change, so that the moves
   // toward it cannot change it.
   std::tuple<std::vector<std::string>, std::vector<ZonedNode>, std::vector<NodeIndex>, size_t> target_inputs_;

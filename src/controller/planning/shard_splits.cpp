@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/planning/node_capacity.h"
 #include "controller/planning/node_reachability.h"
 #include "placement/split_planning.h"
 #include "replication/planner.h"
@@ -76,6 +77,7 @@ void start_splits(const ClusterModel& model, SplitCounts& counts, SplitStep& ste
                                              replicas.lower_bound(ShardId{counts.started}));
     return split_count >= std::clamp<size_t>(replicas.size() / kReplicasPerSplit, 1, kMaxSplitsPerNode);
   };
+  std::optional<NodeCapacity> node_capacity;
   // One record of the capacity is left for the cluster record.
   for (ShardMap map = model.shard_map.with_split_counts(counts);
        count_planned_shards(map) < model.cluster.target_shard_count() && step.decision.has_capacity(3);
@@ -89,6 +91,17 @@ void start_splits(const ClusterModel& model, SplitCounts& counts, SplitStep& ste
     if (std::ranges::any_of(nodes, is_busy)) {
       return;
     }
+    if (!node_capacity) {
+      node_capacity.emplace(model);
+    }
+    if (const Status status = node_capacity->check_split(parent); !status) {
+      // The end of a running split frees its parent.
+      if (counts.finished == counts.started) {
+        step.waiting_for = step.shortage = status.error().message;
+      }
+      return;
+    }
+    node_capacity->reserve_split(parent);
     for (const ShardId child : map.get_children(parent)) {
       proto::ShardRecord& record = *step.decision.written.emplace_back().mutable_shard();
       *record.mutable_configuration() = create_initial_configuration(child, {nodes.begin(), nodes.end()});
@@ -120,6 +133,11 @@ Result<Decision> plan_split_target(const ClusterModel& model, uint32_t target_sh
   }
   if (model.cluster.spaces().has_target() || model.cluster.spaces().has_previous()) {
     return make_error(ErrorCode::kConflict, "a model upgrade is in progress: wait for it, or abort it");
+  }
+  if (const ShardId parent{model.shard_map.get_split_counts().started};
+      target_shard_count > shard_count && !is_splitting(model) && model.has_shard(to_underlying(parent)) &&
+      model.get_shard(parent).record) {
+    DRIFTLESS_RETURN_IF_ERROR(NodeCapacity(model).check_split(parent));
   }
   Decision decision{.log_lines = {fmt::format("splitting to {} shards", target_shard_count)}};
   (*decision.written.emplace_back().mutable_cluster() = model.cluster)

@@ -22,6 +22,8 @@ struct SplitStep {
   Decision decision;
   // Of the split that is furthest ahead. Empty if none waits.
   std::string waiting_for;
+  // Why the next split does not fit on its nodes, or empty.
+  std::string shortage;
 };
 
 SplitStep plan_split_step(const ClusterModel& model);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "controller/planning/lost_nodes.h"
+#include "controller/planning/node_capacity.h"
 #include "controller/planning/restore_recovery.h"
 #include "controller/planning/shard_splits.h"
 #include "replication/configuration.h"
@@ -223,6 +224,7 @@ Result<Decision> plan_upgrade_start(const ClusterModel& model, const proto::Mode
   if (is_splitting(model)) {
     return make_error(ErrorCode::kConflict, "shards are being split: wait until that has finished");
   }
+  DRIFTLESS_RETURN_IF_ERROR(NodeCapacity(model).check_upgrade());
   proto::ClusterRecord cluster = model.cluster;
   *cluster.mutable_spaces()->mutable_target() = target;
   return make_space_decision(model.unix_time_ms, std::move(cluster),

@@ -14,6 +14,8 @@ void redact_counts(boost::json::value& value) {
       if (key.ends_with("passage_count") || key.starts_with("remaining_") || key == "total_count" ||
           key == "progress") {
         member = nullptr;
+      } else if (key == "shortages") {  // Their amounts follow from the counts.
+        member = boost::json::array();
       } else {
         redact_counts(member);
       }

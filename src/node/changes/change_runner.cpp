@@ -12,6 +12,9 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kPollInterval{200};
+// Between a shard's large steps, while the node is short of memory or disk space.
+constexpr milliseconds kThrottledStepInterval{1000};
+constexpr size_t kMaxUnthrottledStepCount = 8;
 // The index follows the store by one batch of entries.
 constexpr milliseconds kIndexWaitInterval{1};
 // The shard's later writes wait while its first step is planned.
@@ -80,6 +83,15 @@ void ChangeRunner::poll_shards() {
   loop_.post_after(kPollInterval, [this] { poll_shards(); });
 }
 
+bool ChangeRunner::is_throttled(ShardId shard, const ShardRun& run) const {
+  if (run.large_step_count < kMaxUnthrottledStepCount ||
+      Clock::now() >= run.large_step_time + kThrottledStepInterval || !host_.should_throttle_changes()) {
+    return false;
+  }
+  const ReplicaDataPointer data = host_.find_data(shard);
+  return data && !data->store->get_change_cache().get_blocked_documents().has_unplanned_keys();
+}
+
 void ChangeRunner::continue_changes(ShardId shard) {
   if (const auto found = runs_.find(shard); found != runs_.end()) {
     const ShardRun& run = found->second;
@@ -90,6 +102,8 @@ void ChangeRunner::continue_changes(ShardId shard) {
     }
     if (is_over) {
       runs_.erase(found);
+    } else if (is_throttled(shard, run)) {
+      return;
     }
   }
   const ReplicaDriver* driver = host_.find_replica(shard);
@@ -102,8 +116,9 @@ void ChangeRunner::continue_changes(ShardId shard) {
   ShardRun& run = runs_[shard];
   run.is_planning = true;
   planners_.submit(
-      [this, shard, data = driver->get_data(), plan = std::move(run.plan)]() mutable {
-        Result<std::optional<PlannedStep>> result = plan_next_step(*data, plan);
+      [this, shard, data = driver->get_data(), plan = std::move(run.plan),
+       is_disk_full = host_.is_disk_full(shard)]() mutable {
+        Result<std::optional<PlannedStep>> result = plan_next_step(*data, plan, is_disk_full);
         loop_.post([this, shard, plan = std::move(plan), result = std::move(result)]() mutable {
           propose_step(shard, std::move(plan), std::move(result));
         });
@@ -126,7 +141,8 @@ std::optional<ChangeRunner::PlannedStep> ChangeRunner::plan_revocation(const pro
 }
 
 Result<std::optional<ChangeRunner::PlannedStep>> ChangeRunner::plan_next_step(const ReplicaData& data,
-                                                                              Plan& plan) const {
+                                                                              Plan& plan,
+                                                                              bool is_disk_full) const {
   const auto view = create_shard_view(data);
   DRIFTLESS_RETURN_IF_ERROR(view);
   const proto::ShardState& state = (*view)->get_state();
@@ -153,6 +169,9 @@ Result<std::optional<ChangeRunner::PlannedStep>> ChangeRunner::plan_next_step(co
     return std::nullopt;
   }
   RunningChange& change = queue->get_changes()[*change_index];
+  if (is_disk_full && change.rule->is_update() && !cache.get_blocked_documents().has_unplanned_keys()) {
+    return make_error(ErrorCode::kOverloaded, "the update waits for disk space");
+  }
   if (plan.change_id.empty()) {
     plan.change_id = change.progress.change_id();
     plan.cursor = change.progress.cursor();
@@ -212,6 +231,10 @@ void ChangeRunner::propose_step(ShardId shard, Plan plan, Result<std::optional<P
   }
   ++run.pending_step_count;
   run.pending_large_step_count += step->is_large ? 1 : 0;
+  if (step->is_large) {
+    ++run.large_step_count;
+    run.large_step_time = Clock::now();
+  }
   std::string payload = std::move(step->payload);
   driver->propose(std::move(payload), TimePoint::max(),
                   [this, shard, step = std::move(*step)](const WriteOutcome& outcome) mutable {

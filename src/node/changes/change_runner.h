@@ -51,10 +51,17 @@ class ChangeRunner {
     bool has_failed = false;
     size_t pending_step_count = 0;
     size_t pending_large_step_count = 0;
+    // The proposed large steps, and the time of the last one.
+    size_t large_step_count = 0;
+    TimePoint large_step_time;
   };
 
-  // Returns no step if the call has to be repeated.
-  Result<std::optional<PlannedStep>> plan_next_step(const ReplicaData& data, Plan& plan) const;
+  // Returns no step if the call has to be repeated. With is_disk_full, an update takes only the steps that
+  // writes wait for.
+  Result<std::optional<PlannedStep>> plan_next_step(const ReplicaData& data, Plan& plan,
+                                                    bool is_disk_full) const;
+  // True if the shard's next step has to wait, because the node is short of memory or disk space.
+  bool is_throttled(ShardId shard, const ShardRun& run) const;
   // Returns the entry that ends the first running change whose key has been revoked, if there is one.
   std::optional<PlannedStep> plan_revocation(const proto::ShardState& state) const;
   void propose_step(ShardId shard, Plan plan, Result<std::optional<PlannedStep>> result);

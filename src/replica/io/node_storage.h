@@ -74,11 +74,12 @@ void quarantine_shard(const std::filesystem::path& data_directory, const ShardSt
 
 struct NodeStorage {
   NodeStorage(std::unique_ptr<Database> opened_database, const std::string& cluster_id, EventLoop& loop,
-              const RpcCredentials& credentials)
+              const ReplicaHostOptions& options)
       : database(std::move(opened_database)),
         log_writer(*database),
-        snapshots(*database, cluster_id, loop, credentials),
-        handover(loop, credentials) {}
+        snapshots(*database, get_database_path(options.data_directory), cluster_id, loop, options.credentials,
+                  options.on_snapshot_shortage),
+        handover(loop, options.credentials) {}
 
   std::unique_ptr<Database> database;
   LogWriter log_writer;

@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <future>
+#include <thread>
 
 #include "common/metrics.h"
 #include "common/random_id.h"
+#include "membership/node_resources.h"
+#include "storage/tables/table_id.h"
 
 namespace driftless {
 namespace {
@@ -19,12 +22,21 @@ constexpr auto kTargetChunkDuration = std::chrono::seconds(1);
 constexpr auto kChunkTimeout = std::chrono::seconds(30);
 constexpr auto kDiskStallTimeout = std::chrono::seconds(10);
 constexpr auto kStopPollInterval = std::chrono::milliseconds(100);
+// Exceeds kDiskStallTimeout, so that the controller can replace the replica.
+constexpr auto kSpaceWaitTimeout = std::chrono::seconds(15);
+// The vector and the word index of a passage, which are built after the snapshot.
+constexpr int64_t kDerivedBytesPerPassage = 220;
 
 }  // namespace
 
-SnapshotTransfers::SnapshotTransfers(Database& database, std::string cluster_id, EventLoop& loop,
-                                     RpcCredentials credentials)
-    : database_(database), cluster_id_(std::move(cluster_id)), client_(loop, std::move(credentials)) {}
+SnapshotTransfers::SnapshotTransfers(Database& database, std::filesystem::path database_directory,
+                                     std::string cluster_id, EventLoop& loop, RpcCredentials credentials,
+                                     std::function<void(ShardId)> on_shortage)
+    : database_(database),
+      database_directory_(std::move(database_directory)),
+      on_shortage_(std::move(on_shortage)),
+      cluster_id_(std::move(cluster_id)),
+      client_(loop, std::move(credentials)) {}
 
 void SnapshotTransfers::serve_chunk(ReplicaDataPointer data, proto::SnapshotRequest request,
                                     Responder<proto::SnapshotChunk> respond) {
@@ -103,17 +115,61 @@ void SnapshotTransfers::install(ShardId shard, std::string source_address,
     request.set_shard(to_underlying(shard));
     request.set_transfer_id(generate_random_id());
     set_waiting_for_disk(shard, true);
+    int64_t initial_usable_bytes = 0;
+    int64_t passage_count = 0;
     Status status = database_.install_snapshot(shard, [&]() -> Result<proto::SnapshotChunk> {
+      if (request.chunk_index() == 0) {
+        DRIFTLESS_RETURN_IF_ERROR(wait_for_space(shard));
+        initial_usable_bytes = read_usable_bytes();
+      }
       set_waiting_for_disk(shard, false);
       auto chunk = fetch_chunk(address, request);
       set_waiting_for_disk(shard, true);
       request.set_chunk_index(request.chunk_index() + 1);
       received_bytes.Increment(chunk ? static_cast<double>(chunk->ByteSizeLong()) : 0);
+      DRIFTLESS_RETURN_IF_ERROR(chunk);
+      passage_count +=
+          chunk->has_table() && Table{chunk->table()} == Table::kRecords ? chunk->keys_size() : 0;
+      if (read_usable_bytes() <
+          static_cast<int64_t>(chunk->ByteSizeLong()) + kDerivedBytesPerPassage * passage_count) {
+        on_shortage_(shard);
+        const MutexLock lock(mutex_);
+        insufficient_bytes_[shard] = initial_usable_bytes;
+        return make_error(ErrorCode::kOverloaded, "it does not fit on the disk: usable_bytes={}",
+                          initial_usable_bytes);
+      }
       return chunk;
     });
     set_waiting_for_disk(shard, false);
     on_finished(std::move(status));
   });
+}
+
+int64_t SnapshotTransfers::read_usable_bytes() const {
+  std::error_code error;
+  const std::filesystem::space_info disk = space(database_directory_, error);
+  return error ? INT64_MAX
+               : static_cast<int64_t>(disk.available) -
+                     static_cast<int64_t>(compute_disk_reserve_bytes(disk.capacity));
+}
+
+Status SnapshotTransfers::wait_for_space(ShardId shard) {
+  MutexLock lock(mutex_);
+  const auto insufficient = insufficient_bytes_.extract(shard);
+  lock.unlock();
+  if (insufficient.empty()) {
+    return {};
+  }
+  // After the timeout it tries again, because the shard may have shrunk.
+  const int64_t required_bytes = std::max<int64_t>(0, insufficient.mapped()) + int64_t{kMaxChunkBytes};
+  for (const TimePoint deadline = Clock::now() + kSpaceWaitTimeout;
+       Clock::now() < deadline && read_usable_bytes() < required_bytes;) {
+    if (is_stopping_) {
+      return make_error(ErrorCode::kUnavailable, "the node is stopping");
+    }
+    std::this_thread::sleep_for(kStopPollInterval);
+  }
+  return {};
 }
 
 void SnapshotTransfers::set_waiting_for_disk(ShardId shard, bool is_waiting) {

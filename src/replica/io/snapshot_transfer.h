@@ -3,6 +3,8 @@
 #pragma once
 
 #include <atomic>
+#include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -20,7 +22,9 @@ namespace driftless {
 // Thread-safe.
 class SnapshotTransfers {
  public:
-  SnapshotTransfers(Database& database, std::string cluster_id, EventLoop& loop, RpcCredentials credentials);
+  // on_shortage runs on a transfer thread when a snapshot does not fit on the disk of database_directory.
+  SnapshotTransfers(Database& database, std::filesystem::path database_directory, std::string cluster_id,
+                    EventLoop& loop, RpcCredentials credentials, std::function<void(ShardId)> on_shortage);
 
   void serve_chunk(ReplicaDataPointer data, proto::SnapshotRequest request,
                    Responder<proto::SnapshotChunk> respond);
@@ -28,7 +32,8 @@ class SnapshotTransfers {
   void expire_transfers();
 
   // Replaces the shard by the copy at source_address, and then runs on_finished on a transfer thread. After
-  // an error the shard is empty. Nothing else may write to the shard meanwhile.
+  // an error the shard is empty. Nothing else may write to the shard meanwhile. It fails
+  // instead of taking the disk's reserve.
   void install(ShardId shard, std::string source_address, Callback<void(Status)> on_finished);
   // Whether an installation has been waiting for this node's disk for over 10 s.
   bool is_installation_blocked() const;
@@ -49,8 +54,14 @@ class SnapshotTransfers {
   [[nodiscard]] Result<proto::SnapshotChunk> read_chunk(const ReplicaData& data,
                                                         const proto::SnapshotRequest& request);
   void set_waiting_for_disk(ShardId shard, bool is_waiting);
+  // Returns the free bytes beyond the reserve, which may be negative.
+  int64_t read_usable_bytes() const;
+  // If the shard's last snapshot did not fit, waits some time for more space than that one had.
+  [[nodiscard]] Status wait_for_space(ShardId shard);
 
   Database& database_;
+  const std::filesystem::path database_directory_;
+  const std::function<void(ShardId)> on_shortage_;
   const std::string cluster_id_;
   RpcClient client_;
   std::atomic<bool> is_stopping_ = false;
@@ -58,6 +69,8 @@ class SnapshotTransfers {
   mutable Mutex mutex_;
   // Of the running installations that are not waiting for a chunk.
   std::map<ShardId, TimePoint> disk_wait_start_times_ GUARDED_BY(mutex_);
+  // By shard: the usable bytes at the start of its last snapshot, if that did not fit.
+  std::map<ShardId, int64_t> insufficient_bytes_ GUARDED_BY(mutex_);
   ThreadPool sender_{"snapshot-send", 1, set_idle_priority};
   ThreadPool receivers_{"snapshot-receive", 2};
 };

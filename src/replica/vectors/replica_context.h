@@ -74,6 +74,7 @@ struct NodeContext {
   std::function<void()> notify_change;
   std::function<void()> wake_workers;
   std::function<Duration()> get_scan_queueing_delay;
+  std::function<bool()> has_room_for_upgrade = [] { return true; };
   VectorCache vector_cache;
   LayoutRegistry layout_registry;
   // Until then, a restore is likely to supply the records of the large replicas' trees. See SourceComparison.

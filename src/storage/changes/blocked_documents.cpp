@@ -38,6 +38,11 @@ bool BlockedDocuments::is_waiting(const std::string& key) const {
   return waiting_keys_.contains(key);
 }
 
+bool BlockedDocuments::has_unplanned_keys() const {
+  const MutexLock lock(mutex_);
+  return !unplanned_keys_.empty();
+}
+
 std::vector<std::string> BlockedDocuments::take_unplanned_keys() {
   const MutexLock lock(mutex_);
   return std::exchange(unplanned_keys_, {});

@@ -23,6 +23,7 @@ class BlockedDocuments {
   void invalidate_rejections();
 
   bool is_waiting(const std::string& key) const;
+  bool has_unplanned_keys() const;
   // Returns the waiting documents that are in no step yet, oldest first. Pass each to one of the next two.
   std::vector<std::string> take_unplanned_keys();
   void return_unplanned_keys(std::span<const std::string> keys);

@@ -51,7 +51,7 @@ class Fleet {
     const std::optional<Placement> target = plan_target();
     size_t copy_count = 0;
     for (size_t round = 0; round < max_round_count; ++round) {
-      const std::vector<ReplicaMove> moves = plan_moves(rule, input, target, 126);
+      const std::vector<ReplicaMove> moves = plan_moves(rule, input, target, 126).moves;
       for (const ReplicaMove& move : moves) {
         copy_count += move.source == move.destination ? 0 : 1;
         start_move(rule, move);
@@ -312,9 +312,9 @@ TEST(PlacementTest, serving_replica_stays_until_the_source_of_the_last_move_has_
   fleet.place_shards();
   fleet.input.nodes[1] = NodeCondition::kDisplaced;
   fleet.input.shards[0] = {.serving_nodes = {0, 1, 2}, .has_outgoing_voter = true, .is_converged = false};
-  EXPECT_TRUE(plan_moves(fleet.get_rule(), fleet.input, fleet.plan_target(), 1).empty());
+  EXPECT_TRUE(plan_moves(fleet.get_rule(), fleet.input, fleet.plan_target(), 1).moves.empty());
   fleet.input.shards[0].serving_nodes = {0, 2};
-  EXPECT_EQ(plan_moves(fleet.get_rule(), fleet.input, fleet.plan_target(), 1).size(), 1);
+  EXPECT_EQ(plan_moves(fleet.get_rule(), fleet.input, fleet.plan_target(), 1).moves.size(), 1);
 }
 
 // Interrupts the moves by random changes, each of which also plans a new target, as a new controller would.

@@ -1,0 +1,238 @@
+#include "controller/planning/node_capacity.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "membership/node_resources.h"
+
+namespace driftless {
+namespace {
+
+// The factors are measured in journal/bug-202-rebuild-fills-disks.md and
+// journal/bug-203-upgrade-without-room.md. The memory of an index, relative to its vector files.
+constexpr double kIndexMemoryFactor = 1.45;
+// What a node needs to restart and to rebuild a layout, relative to the memory of its indexes.
+constexpr double kPeakMemoryFactor = 1.5;
+// What a model upgrade adds to the disk, relative to the vector files, and to that peak, relative to the
+// indexes.
+constexpr double kUpgradeDiskFactor = 1.15;
+constexpr double kUpgradeMemoryFactor = 1.0;
+// The share of a node's files that stays free for RocksDB's compactions.
+constexpr double kDiskHeadroomShare = 1.0 / 32;
+constexpr double kWordIndexShare = 0.25;  // Of a replica's files.
+
+int64_t scale_bytes(uint64_t size_bytes, double factor) {
+  return static_cast<int64_t>(static_cast<double>(size_bytes) * factor);
+}
+
+bool has_resources(const MemberState& state) {
+  return state.is_reporting() && state.resources.disk_size_bytes() > 0;
+}
+
+Footprint compute_room(const proto::NodeResources& resources) {
+  const uint64_t reserve_bytes = compute_disk_reserve_bytes(resources.disk_size_bytes());
+  const int64_t peak_bytes =
+      scale_bytes(resources.vector_file_bytes(), kIndexMemoryFactor * kPeakMemoryFactor);
+  return {static_cast<int64_t>(resources.disk_free_bytes()) - static_cast<int64_t>(2 * reserve_bytes) -
+              scale_bytes(resources.replica_file_bytes(), kDiskHeadroomShare),
+          static_cast<int64_t>(resources.memory_free_bytes()) -
+              std::max<int64_t>(0, peak_bytes - static_cast<int64_t>(resources.memory_used_bytes()))};
+}
+
+// Returns the most that the node's replica has yet to take.
+Footprint estimate_growth(const ShardState& shard, const std::string& node, const Footprint& footprint) {
+  const auto replica = std::ranges::find(shard.route.replicas(), node, &proto::ReplicaRoute::node);
+  if (replica == shard.route.replicas().end() || !is_searchable(*replica)) {
+    return footprint;
+  }
+  return {replica->is_indexing() ? scale_bytes(footprint.disk_bytes, kWordIndexShare) : 0, 0};
+}
+
+}  // namespace
+
+NodeCapacity::NodeCapacity(const ClusterModel& model) : model_(model), footprints_(model.shards.size()) {
+  // A node's files are divided among its replicas by their passages. The largest estimate counts.
+  for (const auto& [name, state] : model.members) {
+    if (!has_resources(state)) {
+      continue;
+    }
+    rooms_[name] = compute_room(state.resources);
+    uint64_t passage_count = 0;
+    for (const auto& [shard, status] : state.replicas) {
+      passage_count += status.passage_count();
+    }
+    for (const auto& [shard, status] : state.replicas) {
+      const double share = static_cast<double>(status.passage_count()) /
+                           static_cast<double>(std::max<uint64_t>(1, passage_count));
+      Footprint& footprint = footprints_[to_underlying(shard)];
+      footprint.disk_bytes =
+          std::max(footprint.disk_bytes, scale_bytes(state.resources.replica_file_bytes(), share));
+      footprint.memory_bytes = std::max(
+          footprint.memory_bytes,
+          scale_bytes(state.resources.vector_file_bytes(), share * kIndexMemoryFactor * kPeakMemoryFactor));
+    }
+  }
+  for (const ShardState& shard : model.list_shards()) {
+    if (!shard.record) {
+      continue;
+    }
+    const ShardId id = shard.get_id();
+    const bool is_child = model.shard_map.is_pending_child(id);
+    Footprint footprint = get_footprint(id);
+    if (is_child) {
+      const Footprint parent = get_footprint(model.shard_map.find_parent(id).value());
+      footprint = {parent.disk_bytes / 2, parent.memory_bytes / 2};
+    }
+    for (const std::string& node : shard.record->desired_nodes()) {
+      if (const auto room = rooms_.find(node); room != rooms_.end()) {
+        room->second -= is_child ? footprint : estimate_growth(shard, node, footprint);
+      }
+    }
+  }
+}
+
+Footprint NodeCapacity::get_room(const std::string& node) const {
+  const auto room = rooms_.find(node);
+  return room == rooms_.end() ? kUnknownRoom : room->second;
+}
+
+Status NodeCapacity::check_upgrade() const {
+  std::vector<std::string> nodes;
+  Footprint max_shortage;
+  for (const auto& [name, room] : rooms_) {
+    const uint64_t vector_bytes = model_.members.at(name).resources.vector_file_bytes();
+    const Footprint shortage = Footprint{scale_bytes(vector_bytes, kUpgradeDiskFactor),
+                                         scale_bytes(vector_bytes, kIndexMemoryFactor * kUpgradeMemoryFactor)}
+                                   .compute_shortage(room);
+    if (shortage != Footprint()) {
+      nodes.push_back(name);
+      max_shortage = {std::max(max_shortage.disk_bytes, shortage.disk_bytes),
+                      std::max(max_shortage.memory_bytes, shortage.memory_bytes)};
+    }
+  }
+  if (nodes.empty()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kConflict,
+      "the upgrade needs a second copy of the vectors and the index, for which {}{}: enlarge "
+      "the nodes, or add some",
+      nodes.front() +
+          (nodes.size() == 1 ? " lacks " : fmt::format(" and {} more lack up to ", nodes.size() - 1)),
+      format_footprint(max_shortage));
+}
+
+Status NodeCapacity::check_drain(const std::string& node) const {
+  Footprint total_footprint;
+  for (const ShardState& shard : model_.list_shards()) {
+    if (shard.record && std::ranges::count(shard.record->desired_nodes(), node) != 0) {
+      total_footprint += get_footprint(shard.get_id());
+    }
+  }
+  Footprint total_room;
+  for (const auto& [name, state] : model_.members) {
+    // A dead node may return, and then takes its share.
+    if (name != node && state.record && !state.record->is_draining()) {
+      const Footprint room = get_room(name);
+      total_room += {std::max<int64_t>(0, room.disk_bytes), std::max<int64_t>(0, room.memory_bytes)};
+    }
+  }
+  if (total_footprint.fits_in(total_room)) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict, "the other nodes lack {} for the replicas of {}: add a node first",
+                    format_footprint(total_footprint.compute_shortage(total_room)), node);
+}
+
+Status NodeCapacity::check_split(ShardId parent) const {
+  for (const std::string& node : model_.get_shard(parent).record->desired_nodes()) {
+    if (const Footprint shortage = get_footprint(parent).compute_shortage(get_room(node));
+        shortage != Footprint()) {
+      return make_error(ErrorCode::kConflict, "{} lacks {} for the children of shard {}", node,
+                        format_footprint(shortage), to_underlying(parent));
+    }
+  }
+  return {};
+}
+
+void NodeCapacity::reserve_split(ShardId parent) {
+  for (const std::string& node : model_.get_shard(parent).record->desired_nodes()) {
+    if (const auto room = rooms_.find(node); room != rooms_.end()) {
+      room->second -= get_footprint(parent);
+    }
+  }
+}
+
+std::string format_footprint(const Footprint& footprint) {
+  std::vector<std::string> parts;
+  if (footprint.disk_bytes > 0) {
+    parts.push_back(format_byte_size(footprint.disk_bytes) + " of disk space");
+  }
+  if (footprint.memory_bytes > 0) {
+    parts.push_back(format_byte_size(footprint.memory_bytes) + " of memory");
+  }
+  return fmt::format("{}", fmt::join(parts, " and "));
+}
+
+std::set<ShardId> track_full_disks(ClusterModel& model) {
+  std::set<std::string_view> full_nodes;
+  for (const auto& [name, state] : model.members) {
+    if (has_resources(state) && is_disk_full(state.resources)) {
+      full_nodes.insert(name);
+    }
+  }
+  std::set<ShardId> changed_shards;
+  for (ShardState& shard : model.shards) {
+    size_t full_count = 0;
+    size_t other_count = 0;
+    for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
+      if (replica.is_serving()) {
+        ++(full_nodes.contains(replica.node()) ? full_count : other_count);
+      }
+    }
+    // A node that the shard can spare is evicted when its disk fails, and the writes continue.
+    const bool is_full = full_count > 0 && other_count < shard.route.majority();
+    if (std::exchange(shard.is_disk_full, is_full) != is_full) {
+      changed_shards.insert(shard.get_id());
+    }
+  }
+  return changed_shards;
+}
+
+std::vector<std::string> list_node_shortages(const ClusterModel& model) {
+  std::vector<std::string> shortages;
+  if (const auto count = std::ranges::count_if(model.shards, &ShardState::is_disk_full); count > 0) {
+    shortages.push_back(
+        fmt::format("{} shards refuse writes other than deletes, because disks are full", count));
+  }
+  for (const auto& [name, state] : model.members) {
+    if (!has_resources(state)) {
+      continue;
+    }
+    const proto::NodeResources& resources = state.resources;
+    if (is_disk_full(resources)) {
+      shortages.push_back(
+          fmt::format("the disk of {} is full: {} are free, and its reserve is {}", name,
+                      format_byte_size(resources.disk_free_bytes()),
+                      format_byte_size(compute_disk_reserve_bytes(resources.disk_size_bytes()))));
+    }
+    if (const Footprint shortage{static_cast<int64_t>(get_upgrade_disk_shortage_bytes(resources)),
+                                 static_cast<int64_t>(get_upgrade_memory_shortage_bytes(resources))};
+        model.cluster.is_target_published() && shortage != Footprint()) {
+      shortages.push_back(fmt::format("the model upgrade waits on {}, which lacks at least {}", name,
+                                      format_footprint(shortage)));
+    }
+    if (!resources.waiting_snapshot_shards().empty()) {
+      shortages.push_back(fmt::format("{} lacks the disk space to receive shard {}", name,
+                                      fmt::join(resources.waiting_snapshot_shards(), ", ")));
+    }
+    if (resources.missing_rebuild_memory_bytes() > 0) {
+      shortages.push_back(fmt::format("{} lacks {} of memory to drop the deleted rows of its index", name,
+                                      format_byte_size(resources.missing_rebuild_memory_bytes())));
+    }
+  }
+  return shortages;
+}
+
+}  // namespace driftless

@@ -1,0 +1,77 @@
+"""Work that does not fit on a node's disk is refused or waits, and the node stays in service."""
+
+import errno
+import shutil
+
+from support.disk_faults import DiskFaults
+from support.recovery import assert_passage_ids, write_passages
+from support.waiting import wait_until
+
+
+def fill_disk(faults):
+    faults.set_rule("space", "database", errno.ENOSPC)
+
+
+def wait_for_shortage(cluster, text):
+    cluster.wait_for_state(
+        lambda state: any(text in shortage for shortage in state.get("shortages", [])),
+        f"a shortage has {text!r}",
+    )
+
+
+def send_put(cluster):
+    return cluster.client.send_request("PUT", "/v1/passages/new", {"text": "new clause"})
+
+
+def test_full_node_refuses_growth_but_deletes_and_restarts(start_cluster, other_model_path):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, controllers=1)
+    ids = write_passages(cluster, "old")
+    with DiskFaults(cluster, "node-0") as faults:
+        fill_disk(faults)
+        wait_for_shortage(cluster, "1 shards refuse writes")
+        assert "the disk of node-0 is full" in cluster.run_command("status").stdout
+        for command in (("space", "upgrade", "--model", other_model_path), ("shards", "split", "--to", 2)):
+            result = cluster.run_command(*command, check=False)
+            assert result.returncode != 0 and "node-0 lacks" in result.stderr
+            assert "of disk space" in result.stderr
+        faults.restart_process()
+        cluster.wait_until_verified()
+        wait_for_shortage(cluster, "1 shards refuse writes")
+        cluster.client.delete_passage(ids.pop())
+        response = send_put(cluster)
+        assert response.status == 429 and b"disks of shard 0 are full" in response.body
+        assert_passage_ids(cluster, ids)
+    wait_until(lambda: send_put(cluster).status == 200, "a put succeeds")
+    cluster.wait_for_state(lambda state: state.get("shortages") == [], "nothing waits")
+    assert "taking all replicas out" not in cluster.read_log("node-0")
+
+
+def test_replica_waits_for_a_disk_with_room(start_cluster):
+    cluster = start_cluster(shards=1, nodes=4, gateways=1, controllers=1)
+    ids = write_passages(cluster, "old")
+    with DiskFaults(cluster, "node-3") as faults:
+        fill_disk(faults)
+        wait_for_shortage(cluster, "the disk of node-3 is full")
+        cluster.kill_processes("node-0")
+        cluster.wait_for_state(lambda state: not state["nodes"][0]["alive"], "node-0 is dead")
+        cluster.run_command("nodes", "drain", "node-0")
+        wait_for_shortage(cluster, "1 replicas wait for a node with room: node-3 lacks")
+        assert send_put(cluster).status == 200
+    cluster.run_command("nodes", "drain", "node-0", "--wait")
+    assert_passage_ids(cluster, ids | {"new"})
+
+
+def test_snapshot_waits_for_disk_space(start_cluster):
+    cluster = start_cluster(shards=1, nodes=3, gateways=1, controllers=1)
+    ids = write_passages(cluster, "old")
+    cluster.run_command("erase", "--wait")  # Trims the logs, so that an empty replica needs a snapshot.
+    with DiskFaults(cluster, "node-2") as faults:
+        cluster.kill_processes("node-2")
+        shutil.rmtree(cluster.get_data_directory("node-2") / "database")
+        fill_disk(faults)
+        faults.start_process()
+        wait_for_shortage(cluster, "node-2 lacks the disk space to receive shard 0")
+        assert send_put(cluster).status == 200
+    cluster.wait_until_verified()
+    assert_passage_ids(cluster, ids | {"new"})
+    assert "taking all replicas out" not in cluster.read_log("node-2")

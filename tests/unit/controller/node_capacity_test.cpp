@@ -1,0 +1,126 @@
+#include "controller/planning/node_capacity.h"
+
+#include <gmock/gmock.h>
+
+#include "controller/planning/node_removal.h"
+#include "controller/planning/upgrade_plan.h"
+#include "unit/controller/coordinator_harness.h"
+
+namespace driftless {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr uint64_t kGibibyte = uint64_t{1} << 30;
+
+// Four nodes with nine replicas each. A replica takes 2 GiB of disk, of which 0.5 GiB are vectors.
+class NodeCapacityTest : public testing::Test {
+ protected:
+  struct NodeSize {
+    uint64_t disk_gib = 100;
+    uint64_t memory_gib = 100;
+  };
+
+  NodeCapacityTest() {
+    for (int index = 0; index < 4; ++index) {
+      report_resources(fmt::format("node-{}", index));
+    }
+    cluster_.run_for(std::chrono::seconds(5));
+  }
+
+  void report_resources(const std::string& node) {
+    cluster_.members[node].edit_report = [this, node](proto::MemberReport& report) {
+      for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
+        status.set_passage_count(1000);
+      }
+      const uint64_t replica_count = report.replicas_size();
+      proto::NodeResources& resources = *report.mutable_resources();
+      resources.set_disk_size_bytes(sizes_[node].disk_gib * kGibibyte);
+      resources.set_replica_file_bytes(2 * kGibibyte * replica_count);
+      resources.set_vector_file_bytes(kGibibyte / 2 * replica_count);
+      ASSERT_LE(resources.replica_file_bytes(), resources.disk_size_bytes()) << node;
+      resources.set_disk_free_bytes(resources.disk_size_bytes() - resources.replica_file_bytes());
+      resources.set_memory_used_bytes(3 * kGibibyte / 4 * replica_count);
+      resources.set_memory_free_bytes(sizes_[node].memory_gib * kGibibyte - resources.memory_used_bytes());
+    };
+  }
+
+  void resize_nodes(NodeSize size) {
+    for (auto& [node, node_size] : sizes_) {
+      node_size = size;
+    }
+    cluster_.run_for(std::chrono::seconds(1));
+  }
+
+  void lose_first_node() {
+    cluster_.members["node-0"].is_running = false;
+    cluster_.run_for(std::chrono::seconds(20));
+  }
+
+  size_t count_replicas(const std::string& node) const {
+    return count_hosted_replicas(cluster_.coordinator->get_model())[node];
+  }
+
+  std::string start_upgrade() {
+    proto::ModelReference target;
+    target.set_space(kReferenceSpace + 1);
+    return cluster_.run_command(plan_upgrade_start, target);
+  }
+
+  std::map<std::string, NodeSize> sizes_;
+  CoordinatorHarness cluster_{12, 3, 4, {.rebuild_timeout = std::chrono::seconds(2)}};
+};
+
+TEST_F(NodeCapacityTest, rebuilds_only_what_fits_and_continues_on_an_added_node) {
+  resize_nodes({.disk_gib = 22});
+  lose_first_node();
+  EXPECT_EQ(count_replicas("node-1"), 10);
+  EXPECT_EQ(count_replicas("node-0"), 6);
+  EXPECT_THAT(
+      cluster_.coordinator->list_shortages(),
+      ElementsAre(testing::ContainsRegex("^6 replicas wait .* lacks 1.7 GiB of disk space for shard")));
+
+  cluster_.start_member("node-4");
+  report_resources("node-4");
+  cluster_.run_for(std::chrono::seconds(20));
+  EXPECT_EQ(count_replicas("node-0"), 0);
+  EXPECT_THAT(cluster_.coordinator->list_shortages(), IsEmpty());
+}
+
+TEST_F(NodeCapacityTest, rebuild_waits_for_memory) {
+  resize_nodes({.memory_gib = 10});
+  lose_first_node();
+  EXPECT_EQ(count_replicas("node-0"), 9);
+  EXPECT_THAT(cluster_.coordinator->list_shortages(), ElementsAre(HasSubstr("of memory for shard")));
+}
+
+TEST_F(NodeCapacityTest, refuses_drain_and_upgrade_that_do_not_fit) {
+  resize_nodes({.disk_gib = 22});
+  EXPECT_THAT(cluster_.run_command(plan_drain, "node-0", true), HasSubstr("lack 10.7 GiB of disk space"));
+  EXPECT_THAT(start_upgrade(), HasSubstr("node-0 and 3 more lack up to 2.8 GiB of disk space"));
+  resize_nodes({.memory_gib = 12});
+  EXPECT_THAT(start_upgrade(), HasSubstr("GiB of memory"));
+  resize_nodes({});
+  EXPECT_EQ(start_upgrade(), "");
+}
+
+TEST_F(NodeCapacityTest, refuses_writes_only_while_no_majority_has_space) {
+  const auto count_full_shards = [&] {
+    cluster_.run_for(std::chrono::seconds(1));
+    return std::ranges::count_if(cluster_.members["node-0"].view.assignments,
+                                 [](const auto& entry) { return entry.second.is_disk_full(); });
+  };
+  sizes_["node-0"].disk_gib = 18;
+  EXPECT_EQ(count_full_shards(), 0);
+  EXPECT_THAT(cluster_.coordinator->list_shortages(), Contains(HasSubstr("the disk of node-0 is full")));
+  resize_nodes({.disk_gib = 18});
+  EXPECT_EQ(count_full_shards(), 9);
+  resize_nodes({});
+  EXPECT_EQ(count_full_shards(), 0);
+}
+
+}  // namespace
+}  // namespace driftless
