@@ -1,7 +1,7 @@
 """Updates and deletes by filter that meet a lost text, a split or the revocation of their key."""
 
 import signal
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 
 import pytest
 from support.audit_log import read_audit_lines
@@ -79,23 +79,29 @@ def test_update_behind_a_waiting_split_is_never_half_done(start_cluster):
     """The queued updates modify nothing, so the split's copy keeps up. They outlast a write's timeout."""
     cluster = start_cluster(shards=2, nodes=1, replicas=1, gateways=1)
     client = cluster.client
-    client.declare_field("client")
+    fields = ["client", "office", "partner", "region"]
+    for field in fields:
+        client.declare_field(field)
     load_matter(client, 120_000, shard_count=2)
     client.load_passages(
         [{"id": f"f{index}", "text": "Terms.", "metadata": {"matter": "m2"}} for index in range(40)]
     )
+
+    def send_update(body, key):
+        return connect(cluster).send_request("POST", "/v1/update", body, {"Idempotency-Key": key}).status
+
     with ThreadPoolExecutor(30) as executor:
-        for _ in range(30):
-            body = {"filter": {"matter": "m1"}, "set": {"matter": "m1"}}
-            executor.submit(connect(cluster).send_request, "POST", "/v1/update", body)
+        body = {"filter": {"matter": "m1"}, "set": {"matter": "m1"}}
+        queued_updates = [executor.submit(send_update, body, f"q{index}") for index in range(26)]
+        wait(queued_updates, return_when=FIRST_COMPLETED)
         cluster.run_command("shards", "split", "--to", 3)
         cluster.wait_for_state(
             lambda state: "is being sealed" in (state["split"] or {}).get("waiting_for", ""), "the seal waits"
         )
-        for index in range(4):  # The key decides which shard is the anchor.
-            body = {"filter": {"matter": "m2"}, "set": {"client": f"c{index}"}}
-            headers = {"Idempotency-Key": str(index)}
-            response = client.send_request("POST", "/v1/update", body, headers)
-            assert client.count_passages(body["set"]) == (40 if response.status == 200 else 0)
-    client.send_request("POST", "/v1/update", body, headers).expect_json()
-    assert client.count_passages(body["set"]) == 40
+        # The key decides which shard is the anchor.
+        bodies = {key: {"filter": {"matter": "m2"}, "set": {key: "set"}} for key in fields}
+        for key, status in zip(fields, executor.map(send_update, bodies.values(), fields), strict=True):
+            assert client.count_passages({key: "set"}) == (40 if status == 200 else 0)
+    for key, body in bodies.items():
+        assert send_update(body, key) == 200
+        assert client.count_passages({key: "set"}) == 40
