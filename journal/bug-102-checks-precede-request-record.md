@@ -18,7 +18,8 @@ condition after the caller's walls had removed its version tags.
 
 A put that a wall refuses asks its shard (bug 101), and a cancellation tests no wall. The request ID uses the condition as it was sent.
 
-A keyed change by filter that fails any check with a 400 or 403 commits a cancellation on its anchor, with the status from cluster version 2 on. If the change
+A keyed change by filter that fails any check with a 400 or 403 commits a cancellation on its anchor, with the status from cluster version 2 on. Before that, its retry may get a 409.
+If the change
 had started there, the request continues as a retry. That also replaces the second survey that looked for a concurrent attempt. If the filter does not bind, the
 anchor is derived from the body, and the retry cancels the change on the shards that have not started it, since it has no definition to send them.
 
