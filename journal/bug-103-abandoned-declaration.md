@@ -7,7 +7,8 @@ An independent tester (a model).
 ## How it showed
 
 A client gave up a declaration at a paused gateway, and declared another date format through a second one. When the first gateway resumed, `dmy` became `mdy`.
-A queued declaration also applied after its key's revocation had been acknowledged, which is a part of bug 302.
+A queued declaration also applied after its key's revocation had been acknowledged, which is a part of bug 302. A paused gateway likewise
+created an abandoned first key, whose secret nobody had.
 
 ## Cause
 
@@ -23,7 +24,8 @@ Checking the connection at the commit instead would be safe too. But a declarati
 The key and the walls are checked before each attempt to commit. A change that restricts access raises the revision of a pending declaration before it is
 acknowledged, so a delayed commit fails and is checked again. All of this uses the existing states, so it needs no cluster version.
 
-A declaration that has waited in the gateway for over 10 s gets a 429, like a write.
+A declaration that has waited in the gateway for over 10 s gets a 429, like a write. The creation and the import of keys test the connection before
+they go to the controller, as the change of a wall does. A revocation continues without its client.
 
 One case remains. If shard 0 takes no writes during the whole revocation, the fence fails, and the revocation returns after 10 s, as it does for writes. A commit
 that was sent before it, and is delayed for longer, can then still apply.

@@ -75,9 +75,13 @@ def abandon_request(cluster, method, path, body):
         connection.getresponse().read()
 
 
-def test_a_paused_gateway_drops_an_abandoned_declaration(start_cluster):
+def test_a_paused_gateway_drops_an_abandoned_declaration_and_first_key(start_cluster):
     cluster = start_cluster(shards=2)
     with abandon_request(cluster, "PUT", "/v1/schema/signed", {"type": "date", "format": "mdy"}):
         cluster.client.declare_field("signed", "date", "dmy")
     [field] = cluster.client.send_request("GET", "/v1/schema").expect_json()["fields"]
     assert field["format"] == "dmy"
+
+    with abandon_request(cluster, "POST", "/v1/keys", {"name": "root", "role": "admin"}):
+        pass
+    assert cluster.client.send_request("GET", "/v1/keys").expect_json() == {"keys": []}

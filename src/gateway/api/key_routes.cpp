@@ -30,22 +30,13 @@ HttpResponse make_change_response(json::object body, const KeyChangeOutcome& out
   return outcome.may_be_stored ? make_error_response_with_secret(error, body) : make_error_response(error);
 }
 
-// Responds with body and the field unconfirmed_gateways.
-void commit_and_respond(const GatewayContext& context, KeyCache& keys, const Caller& caller,
-                        proto::KeyTableRequest change, json::object body, HttpResponder respond) {
-  change.mutable_condition()->set_issuer_name(caller.key_name);
-  commit_key_change(
-      context, keys, std::move(change),
-      [body = std::move(body), respond = std::move(respond)](const KeyChangeOutcome& outcome) mutable {
-        respond(make_change_response(std::move(body), outcome));
-      });
-}
-
-// Like commit_and_respond, but first records an intent whose field field_name is keys_json, because the
-// gateway may stop before it records the outcome.
-Task<> commit_new_keys(const GatewayContext& context, KeyCache& keys, Caller caller, std::string field_name,
-                       std::string keys_json, proto::KeyTableRequest change, json::object body,
-                       HttpResponder respond) {
+// Responds with body and the field unconfirmed_gateways. It first records an intent whose field field_name is
+// keys_json, because the gateway may stop before it records the outcome. Nothing is stored once the client
+// has left, since a first key whose secret nobody has would lock the cluster.
+Task<> commit_new_keys(const GatewayContext& context, KeyCache& keys, ApiRequest request,
+                       std::string field_name, std::string keys_json, proto::KeyTableRequest change,
+                       json::object body, HttpResponder respond) {
+  const Caller& caller = request.caller;
   if (caller.audit) {
     caller.audit->add_json(field_name, keys_json);
     const Status status = co_await await_callback<Status>([&](auto on_done) {
@@ -56,7 +47,13 @@ Task<> commit_new_keys(const GatewayContext& context, KeyCache& keys, Caller cal
       co_return;
     }
   }
-  commit_and_respond(context, keys, caller, std::move(change), std::move(body), std::move(respond));
+  change.mutable_condition()->set_issuer_name(caller.key_name);
+  commit_key_change(
+      context, keys, std::move(change),
+      [body = std::move(body), respond = std::move(respond)](const KeyChangeOutcome& outcome) mutable {
+        respond(make_change_response(std::move(body), outcome));
+      },
+      make_client_connection(request));
 }
 
 // A wall keeps the types that its fields have now.
@@ -117,9 +114,10 @@ Task<> create_key(const GatewayContext& context, KeyCache& keys, ApiRequest requ
   proto::KeyTableRequest change;
   *change.mutable_created_key() = *key;
   HttpResponse response = co_await await_callback<HttpResponse>([&](HttpResponder on_done) {
-    spawn_task(context.cluster_loop, run_request_task(commit_new_keys(
-                                         context, keys, request.caller, "created_key", std::move(key_json),
-                                         std::move(change), std::move(body), std::move(on_done))));
+    spawn_task(context.cluster_loop,
+               run_request_task(commit_new_keys(context, keys, std::move(request), "created_key",
+                                                std::move(key_json), std::move(change), std::move(body),
+                                                std::move(on_done))));
   });
   if (response.status < get_http_status(ErrorCode::kInvalidArgument)) {
     response = co_await confirm_new_key(context, keys, request.caller, *key, std::move(response));
@@ -197,9 +195,9 @@ void handle_import(const GatewayContext& context, KeyCache& keys, const ApiReque
   }
   proto::KeyTableRequest change;
   *change.mutable_imported_keys() = std::move(list);
-  spawn_task(context.cluster_loop, run_request_task(commit_new_keys(
-                                       context, keys, request.caller, "imported_keys", format_json(entries),
-                                       std::move(change), {}, std::move(respond))));
+  spawn_task(context.cluster_loop,
+             run_request_task(commit_new_keys(context, keys, request, "imported_keys", format_json(entries),
+                                              std::move(change), {}, std::move(respond))));
 }
 
 }  // namespace
