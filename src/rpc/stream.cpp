@@ -119,7 +119,14 @@ class SocketStream final : public Stream {
   bool has_peer_closed() const override {
     const MutexLock lock(descriptor_mutex_);
     pollfd request{.fd = descriptor_, .events = POLLRDHUP};
-    return descriptor_ < 0 || poll(&request, 1, 0) != 0;
+    if (descriptor_ < 0 || poll(&request, 1, 0) != 0) {
+      return true;
+    }
+    if constexpr (kIsTls) {
+      // A TLS peer may send its FIN only after the answer to its close_notify.
+      return socket_.has_input_ended(descriptor_);
+    }
+    return false;
   }
 
   Duration get_receive_age() const override {
@@ -132,6 +139,7 @@ class SocketStream final : public Stream {
 
   PeerCertificate get_peer_certificate() override {
     if constexpr (kIsTls) {
+      const MutexLock lock(descriptor_mutex_);  // has_peer_closed() uses the connection.
       return classify_peer_certificate(socket_.get_connection());
     }
     return PeerCertificate::kNone;

@@ -1,10 +1,15 @@
 #include "rpc/tls_socket.h"
 
 #include <openssl/err.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl/error.hpp>
+#include <cstring>
+#include <utility>
 
+#include "common/concurrency/mutex.h"
 #include "common/result.h"
 #include "rpc/receive_buffer.h"
 
@@ -62,8 +67,18 @@ struct TlsSocket::Records {
     return 1;
   }
 
+  // Guards the members below and OpenSSL's connection. Bytes leave the kernel only under it, so that
+  // has_input_ended() finds each byte in one of the two.
+  Mutex mutex;
   ReceiveBuffer input;
   std::string output;
+  // Met after some bytes, which are delivered first.
+  SystemError read_error;
+  // What has_input_ended() has decrypted, for the next reads.
+  ReceiveBuffer read_ahead;
+  // The bytes at the front of the kernel's queue that it has copied to input. They stay there to wake a
+  // waiting read, and so that the kernel's receive buffer limits read_ahead.
+  size_t peeked_bytes = 0;
 };
 
 TlsSocket::TlsSocket(Socket socket, SSL_CTX& context)
@@ -71,6 +86,8 @@ TlsSocket::TlsSocket(Socket socket, SSL_CTX& context)
       records_(std::make_unique<Records>()),
       connection_(SSL_new(&context), SSL_free) {
   DRIFTLESS_CHECK(connection_ != nullptr);
+  SystemError ignored;
+  std::ignore = socket_.non_blocking(true, ignored);
   // A gateway has thousands of idle connections.
   SSL_set_mode(connection_.get(), SSL_MODE_RELEASE_BUFFERS);
   BIO* bio = records_->create_bio();
@@ -93,21 +110,36 @@ TlsSocket::SystemError TlsSocket::convert_error(int result) const {
   }
 }
 
+TlsSocket::SystemError TlsSocket::read_socket() {
+  const MutexLock lock(records_->mutex);
+  const std::span<char> space = records_->input.prepare_read();
+  SystemError error;
+  size_t byte_count = socket_.read_some(asio::buffer(space.data(), space.size()), error);
+  if (const size_t repeated_bytes = std::min(byte_count, records_->peeked_bytes); repeated_bytes != 0) {
+    records_->peeked_bytes -= repeated_bytes;
+    byte_count -= repeated_bytes;
+    std::memmove(space.data(), space.data() + repeated_bytes, byte_count);
+  }
+  records_->input.commit_read(byte_count);
+  return error == asio::error::would_block ? SystemError() : error;
+}
+
 template <typename Handler>
 void TlsSocket::receive_records(Handler on_received) {
-  const std::span<char> space = records_->input.prepare_read();
-  socket_.async_read_some(
-      asio::buffer(space.data(), space.size()),
-      [this, on_received = std::move(on_received)](SystemError error, size_t byte_count) mutable {
-        records_->input.commit_read(byte_count);
-        on_received(error);
-      });
+  socket_.async_wait(Socket::wait_read,
+                     [this, on_received = std::move(on_received)](SystemError error) mutable {
+                       on_received(error ? error : read_socket());
+                     });
 }
 
 template <typename Handler>
 void TlsSocket::send_records(Handler on_sent) {
   // A read may add a protocol message to the output meanwhile, which the next write sends.
-  auto output = std::make_unique<std::string>(std::exchange(records_->output, {}));
+  auto output = std::make_unique<std::string>();
+  {
+    const MutexLock lock(records_->mutex);
+    output->swap(records_->output);
+  }
   const asio::const_buffer buffer = asio::buffer(*output);
   write_buffers(socket_, buffer,
                 [output = std::move(output), on_sent = std::move(on_sent)](
@@ -132,22 +164,55 @@ void TlsSocket::run_handshake(Callback<void(SystemError)> on_finished) {
   });
 }
 
-size_t TlsSocket::decrypt_input(std::span<char> buffer, SystemError& error) {
+size_t TlsSocket::decrypt_records(std::span<char> buffer) const {
+  SystemError& read_error = records_->read_error;
   size_t byte_count = 0;
-  while (byte_count < buffer.size() && !read_error_ &&
+  while (byte_count < buffer.size() && !read_error &&
          (!records_->input.get_data().empty() || SSL_pending(connection_.get()) != 0)) {
     size_t record_bytes = 0;
     clear_error_queue();
     const int result =
         SSL_read_ex(connection_.get(), buffer.data() + byte_count, buffer.size() - byte_count, &record_bytes);
-    read_error_ = result == 1 ? SystemError() : convert_error(result);
+    read_error = result == 1 ? SystemError() : convert_error(result);
     byte_count += result == 1 ? record_bytes : 0;
   }
-  if (read_error_ == asio::error::would_block) {
-    read_error_ = {};
+  if (read_error == asio::error::would_block) {
+    read_error = {};
   }
-  error = byte_count != 0 ? SystemError() : read_error_ ? read_error_ : asio::error::would_block;
   return byte_count;
+}
+
+size_t TlsSocket::decrypt_input(std::span<char> buffer, SystemError& error) {
+  const MutexLock lock(records_->mutex);
+  size_t byte_count = records_->read_ahead.get_data().copy(buffer.data(), buffer.size());
+  records_->read_ahead.consume(byte_count);
+  if (byte_count != 0 && records_->read_ahead.get_data().empty()) {
+    records_->read_ahead = {};
+  }
+  byte_count += decrypt_records(buffer.subspan(byte_count));
+  const SystemError& read_error = records_->read_error;
+  error = byte_count != 0 ? SystemError() : read_error ? read_error : asio::error::would_block;
+  return byte_count;
+}
+
+bool TlsSocket::has_input_ended(int descriptor) const {
+  const MutexLock lock(records_->mutex);
+  Records& records = *records_;
+  if (int queued_bytes = 0; ioctl(descriptor, FIONREAD, &queued_bytes) == 0 &&
+                            std::cmp_greater(queued_bytes, records.peeked_bytes)) {
+    std::string queue(queued_bytes, '\0');
+    queue.resize(std::max<ssize_t>(recv(descriptor, queue.data(), queue.size(), MSG_PEEK | MSG_DONTWAIT), 0));
+    while (records.peeked_bytes < queue.size()) {
+      const std::span<char> space = records.input.prepare_read();
+      const size_t byte_count = queue.copy(space.data(), space.size(), records.peeked_bytes);
+      records.input.commit_read(byte_count);
+      records.peeked_bytes += byte_count;
+    }
+  }
+  while (!records.read_error && !records.input.get_data().empty()) {
+    records.read_ahead.commit_read(decrypt_records(records.read_ahead.prepare_read()));
+  }
+  return records.read_error.failed();
 }
 
 void TlsSocket::read_some(std::span<char> buffer, Callback<void(SystemError, size_t)> on_read) {
@@ -171,7 +236,8 @@ void TlsSocket::receive_and_decrypt(std::span<char> buffer, Callback<void(System
   });
 }
 
-void TlsSocket::write(std::string_view head, std::string_view body, Callback<void(SystemError)> on_written) {
+TlsSocket::SystemError TlsSocket::encrypt_output(std::string_view& head, std::string_view& body) {
+  const MutexLock lock(records_->mutex);
   size_t free_bytes = std::min(head.size() + body.size(), kMaxWriteBytes);
   records_->output.reserve(free_bytes + kWriteOverheadBytes);
   clear_error_queue();
@@ -182,11 +248,18 @@ void TlsSocket::write(std::string_view head, std::string_view body, Callback<voi
     }
     if (const int result = SSL_write(connection_.get(), part->data(), static_cast<int>(byte_count));
         result <= 0) {
-      asio::post(socket_.get_executor(), std::bind_front(std::move(on_written), convert_error(result)));
-      return;
+      return convert_error(result);
     }
     part->remove_prefix(byte_count);
     free_bytes -= byte_count;
+  }
+  return {};
+}
+
+void TlsSocket::write(std::string_view head, std::string_view body, Callback<void(SystemError)> on_written) {
+  if (const SystemError error = encrypt_output(head, body)) {
+    asio::post(socket_.get_executor(), std::bind_front(std::move(on_written), error));
+    return;
   }
   send_records([this, head, body, on_written = std::move(on_written)](SystemError error) mutable {
     if (error || head.size() + body.size() == 0) {

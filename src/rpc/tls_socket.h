@@ -34,14 +34,25 @@ class TlsSocket {
   void read_some(std::span<char> buffer, Callback<void(SystemError, size_t)> on_read);
   void write(std::string_view head, std::string_view body, Callback<void(SystemError)> on_written);
 
+  // Whether a close_notify or a fatal alert has arrived, also behind input that no read has returned yet.
+  // Any thread may call it after the handshake. The caller keeps descriptor, which is the socket's, open, and
+  // excludes concurrent uses of get_connection().
+  bool has_input_ended(int descriptor) const;
+
  private:
   struct Records;
 
   // result is that of a failed call of OpenSSL. Returns would_block if the call needs more input.
   SystemError convert_error(int result) const;
+  // Returns the decrypted byte count. The caller holds the mutex of records_.
+  size_t decrypt_records(std::span<char> buffer) const;
   // Returns the decrypted byte count. Sets error only if that is zero.
   size_t decrypt_input(std::span<char> buffer, SystemError& error);
+  // Moves the bytes that have arrived, if any, from the kernel to records_.
+  SystemError read_socket();
   void receive_and_decrypt(std::span<char> buffer, Callback<void(SystemError, size_t)> on_read);
+  // Encrypts the next part of head and body, and removes it from them.
+  SystemError encrypt_output(std::string_view& head, std::string_view& body);
   template <typename Handler>
   void receive_records(Handler on_received);
   template <typename Handler>
@@ -50,8 +61,6 @@ class TlsSocket {
   Socket socket_;
   std::unique_ptr<Records> records_;
   std::unique_ptr<SSL, decltype(&SSL_free)> connection_;
-  // Met after some bytes, which are delivered first.
-  SystemError read_error_;
 };
 
 // Writes buffers completely. Asio's default completion condition would limit each system call to 64 KiB.
