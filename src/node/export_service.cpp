@@ -60,11 +60,11 @@ Error make_no_replica_error(uint32_t shard) {
 
 }  // namespace
 
-ExportService::ExportService(ReplicaHost& host, EventLoop& loop, size_t thread_count)
+ExportService::ExportService(ReplicaHost& host, const KeyReplica& keys, EventLoop& loop, size_t thread_count)
     : host_(host),
       loop_(loop),
       export_pool_("export", thread_count, set_idle_priority),
-      repository_service_(host, loop, thread_count) {
+      repository_service_(host, keys, loop, thread_count) {
   release_expired_views();
 }
 

@@ -10,7 +10,7 @@ namespace driftless {
 // Used on the loop's thread, except for stop().
 class ExportService {
  public:
-  ExportService(ReplicaHost& host, EventLoop& loop, size_t thread_count);
+  ExportService(ReplicaHost& host, const KeyReplica& keys, EventLoop& loop, size_t thread_count);
 
   void register_methods(RpcServer& server);
   void stop();

@@ -70,7 +70,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
       text_workers_(host_, options_.scan.thread_count),
       selection_service_(host_, text_workers_, options_.scan.thread_count),
       schema_service_(host_, options_.scan.thread_count),
-      export_service_(host_, loop_, options_.scan.thread_count) {}
+      export_service_(host_, control_.get_keys(), loop_, options_.scan.thread_count) {}
 
 // The loop stops last, because the other threads may be waiting for its replies.
 NodeInstance::~NodeInstance() {

@@ -5,9 +5,12 @@
 #include "backup/catalog.h"
 #include "backup/packs/shard_backup.h"
 #include "backup/restore_batches.h"
+#include "backup/store/authorized_store.h"
 #include "backup/store/repository_location.h"
 #include "common/concurrency/idle_class.h"
+#include "common/concurrency/mutex.h"
 #include "common/metrics.h"
+#include "membership/key_replica.h"
 #include "node/backup/shard_documents.h"
 #include "replica/replica_host.h"
 #include "replication/split_state.h"
@@ -29,8 +32,13 @@ constexpr size_t kMinThreadCount = 2;
 }  // namespace
 
 struct BackupService::Upload {
+  explicit Upload(const KeyReplica& node_keys) : keys(node_keys) {}
+
+  const KeyReplica& keys;
   proto::BackupShardRequest request;
   std::atomic<TimePoint> last_request_time;
+  mutable Mutex mutex;
+  std::string key_name GUARDED_BY(mutex);  // Of the last request, since another key may continue the backup.
   // Used on the loop's thread.
   std::optional<Result<std::string>> index_name;  // Unset while it runs.
   TimePoint start_time;
@@ -49,11 +57,28 @@ struct BackupService::Upload {
     }
   }
 
+  Status check_key() const {
+    const MutexLock lock(mutex);
+    const std::string name = key_name;
+    if (!name.empty() &&
+        !keys.read_table([&](const KeyTable& table) { return table.accepts_caller(name); })) {
+      return make_error(ErrorCode::kUnauthenticated, "the API key \"{}\" was revoked during the backup",
+                        name);
+    }
+    return {};
+  }
+
+  Result<std::unique_ptr<ObjectStore>> open_store(const std::stop_token& stop) const {
+    return open_repository(request.repository(), stop).map([this](std::unique_ptr<ObjectStore> store) {
+      return create_authorized_store(std::move(store), std::bind_front(&Upload::check_key, this));
+    });
+  }
+
   // Blocks.
   Result<proto::BackupShardIndex> upload_packs(const ReplicaData& data, const std::stop_token& stop) {
     static prometheus::Counter& byte_counter = get_counter(
         "node_backup_uploaded_bytes_total", "Bytes that this node uploaded to backup repositories");
-    const auto store = open_repository(request.repository(), stop);
+    const auto store = open_store(stop);
     DRIFTLESS_RETURN_IF_ERROR(store);
     DRIFTLESS_RETURN_IF_ERROR(data.check_restore_finished());
     const auto view =
@@ -84,14 +109,15 @@ struct BackupService::Upload {
   }
 
   Result<std::string> upload_index(const proto::BackupShardIndex& index, const std::stop_token& stop) const {
-    return open_repository(request.repository(), stop).and_then([&](const auto& store) {
+    return open_store(stop).and_then([&](const auto& store) {
       return write_shard_index(*store, request.backup_id(), ShardId{request.shard()}, index);
     });
   }
 };
 
-BackupService::BackupService(ReplicaHost& host, EventLoop& loop, size_t thread_count)
+BackupService::BackupService(ReplicaHost& host, const KeyReplica& keys, EventLoop& loop, size_t thread_count)
     : host_(host),
+      keys_(keys),
       loop_(loop),
       upload_pool_("backup-upload", std::max(thread_count, kMinThreadCount), set_idle_priority),
       object_pool_("backup-object", std::max(thread_count, kMinThreadCount), set_idle_priority) {}
@@ -121,9 +147,13 @@ void BackupService::register_methods(RpcServer& server) {
 void BackupService::handle_shard_request(const proto::BackupShardRequest& request,
                                          Responder<proto::BackupShardResponse> respond) {
   const auto [entry, is_new] =
-      uploads_.try_emplace({request.backup_id(), request.shard()}, std::make_shared<Upload>());
+      uploads_.try_emplace({request.backup_id(), request.shard()}, std::make_shared<Upload>(keys_));
   const UploadPointer upload = entry->second;
   upload->last_request_time = Clock::now();
+  {
+    const MutexLock lock(upload->mutex);
+    upload->key_name = request.key_name();
+  }
   upload->responders.push_back(std::move(respond));
   const std::optional<Result<std::string>>& result = upload->index_name;
   if (result && (result->has_value() || upload->late_failure_count == kMaxLateFailureCount ||

@@ -13,12 +13,13 @@ class BackupShardRequest;
 class BackupShardResponse;
 }  // namespace proto
 
+class KeyReplica;
 class ReplicaHost;
 
 // Used on the loop's thread, except for stop().
 class BackupService {
  public:
-  BackupService(ReplicaHost& host, EventLoop& loop, size_t thread_count);
+  BackupService(ReplicaHost& host, const KeyReplica& keys, EventLoop& loop, size_t thread_count);
 
   void register_methods(RpcServer& server);
   void stop();
@@ -35,6 +36,7 @@ class BackupService {
   void finish_upload(const UploadPointer& upload, Result<std::string> index_name);
 
   ReplicaHost& host_;
+  const KeyReplica& keys_;
   EventLoop& loop_;
   // A finished one stays while it is asked for.
   std::map<UploadKey, UploadPointer> uploads_;
