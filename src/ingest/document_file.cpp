@@ -2,10 +2,13 @@
 
 #include <absl/strings/ascii.h>
 
+#include <array>
+#include <cstdio>
+#include <cstring>
+#include <memory>
 #include <optional>
 #include <span>
 
-#include "common/files/file.h"
 #include "common/files/input_file.h"
 #include "common/limits.h"
 #include "common/text.h"
@@ -42,16 +45,6 @@ Result<FileText> read_text_bytes(std::string_view bytes) {
     return make_error(ErrorCode::kInvalidArgument, "the text is not valid UTF-8");
   }
   return FileText{read_plain_text(bytes)};
-}
-
-Result<std::string> read_binary_file(const fs::path& path) {
-  std::error_code error;
-  if (const uintmax_t size = fs::file_size(path, error); error || size > kMaxFileBytes) {
-    return error ? make_error(ErrorCode::kIoError, "cannot open {}: {}", path.native(), error.message())
-                 : make_error(ErrorCode::kTooLarge, "{}: the file has {} bytes, the limit is {} ({} MiB)",
-                              path.native(), size, kMaxFileBytes, kMaxFileBytes >> 20);
-  }
-  return read_file(path);
 }
 
 // Collects the documents of one file.
@@ -141,12 +134,43 @@ bool is_document_file(const fs::path& path) {
   return find_file_type(path).has_value();
 }
 
-Result<FileContents> read_document_file(const fs::path& path) {
+Result<std::string> read_document_bytes(const fs::path& path) {
+  const std::unique_ptr<FILE, decltype(&std::fclose)> file(std::fopen(path.c_str(), "rbe"), std::fclose);
+  if (!file) {
+    return make_error(ErrorCode::kIoError, "cannot open {}: {}", path.native(), std::strerror(errno));
+  }
+  std::error_code error;
+  const uintmax_t file_size = fs::file_size(path, error);
+  const uintmax_t expected_size = error ? 0 : file_size;
+  std::string bytes;
+  bytes.reserve(expected_size <= kMaxFileBytes ? expected_size : 0);
+  std::array<char, size_t{64} << 10> block;
+  while (const size_t block_size = std::fread(block.data(), 1, block.size(), file.get())) {
+    if (const uintmax_t size = std::max<uintmax_t>(expected_size, bytes.size() + block_size); size > kMaxFileBytes) {
+      return make_error(ErrorCode::kTooLarge, "{}: the file has {} bytes, the limit is {} ({} MiB)",
+                        path.native(), size, kMaxFileBytes, kMaxFileBytes >> 20);
+    }
+    bytes.append(block.data(), block_size);
+  }
+  if (std::ferror(file.get()) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot read {}: {}", path.native(), std::strerror(errno));
+  }
+  return bytes;
+}
+
+Result<FileContents> convert_document_bytes(const fs::path& path, std::string_view bytes) {
   const FileType type = find_file_type(path).value_or(FileType::kText);
-  const Result<std::string> bytes =
-      type == FileType::kText ? read_text_file(path, kMaxDocumentBytes) : read_binary_file(path);
-  DRIFTLESS_RETURN_IF_ERROR(bytes);
-  return ContentReader(path).read_contents(type, *bytes);
+  if (type != FileType::kText) {
+    return ContentReader(path).read_contents(type, bytes);
+  }
+  return decode_text_file(path, bytes, kMaxDocumentBytes).and_then([&](const std::string& text) {
+    return ContentReader(path).read_contents(type, text);
+  });
+}
+
+Result<FileContents> read_document_file(const fs::path& path) {
+  return read_document_bytes(path).and_then(
+      [&](const std::string& bytes) { return convert_document_bytes(path, bytes); });
 }
 
 }  // namespace driftless

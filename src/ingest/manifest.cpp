@@ -13,6 +13,7 @@
 #include "common/files/input_file.h"
 #include "common/json.h"
 #include "common/text.h"
+#include "ingest/document_file.h"
 
 namespace driftless {
 namespace {
@@ -138,7 +139,12 @@ class RowParser {
 
  private:
   // A missing or shifted cell may be one that places the file behind a wall.
-  Status check_cells(const Cells& cells) const {
+  Status check_cells(const Cells& cells) {
+    if (has_column(cells, header_[*path_index_]) &&
+        (*path_index_ >= cells.size() || !is_document_file(cells[*path_index_]))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the row is a header that differs from the first one: give all parts the same columns");
+    }
     for (size_t index = 0; index < std::max(cells.size(), header_.size()); ++index) {
       const bool has_name = index < header_.size() && !header_[index].empty();
       if (index >= cells.size() && has_name) {
@@ -154,10 +160,19 @@ class RowParser {
         return make_error(ErrorCode::kInvalidArgument, "the column \"{}\" is empty", header_[index]);
       }
     }
+    // An empty cell too many may be the last column's, after a delimiter in an unquoted cell. All rows may
+    // omit the columns without a name.
+    first_row_cell_count_ = first_row_cell_count_.value_or(std::min(cells.size(), header_.size()));
+    if (cells.size() != *first_row_cell_count_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the row has {} cells, expected {}: quote each cell that contains the delimiter",
+                        cells.size(), *first_row_cell_count_);
+    }
     return {};
   }
 
   Cells header_;
+  std::optional<size_t> first_row_cell_count_;
   std::optional<size_t> path_index_;
   std::optional<size_t> id_index_;
   std::map<std::string, std::vector<size_t>> indexes_by_field_;

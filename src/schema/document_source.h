@@ -16,11 +16,13 @@ inline constexpr std::string_view kLoadField = "document_load";
 inline constexpr std::string_view kDeleteMarkPrefix = "deleting-";
 // A digest of what that load gave the document.
 inline constexpr std::string_view kDigestField = "document_digest";
+// A list of the digest of the file's bytes, by which a filter finds copies, and of the state of the sync.
+inline constexpr std::string_view kContentField = "document_content";
 // Only an attachment has it: what its ID has after that of the outermost e-mail and a "/".
 inline constexpr std::string_view kAttachmentField = "document_attachment";
 
 inline bool is_load_field(std::string_view field) {
-  return field == kSourceField || field == kLoadField || field == kDigestField || field == kAttachmentField;
+  return field == kSourceField || field == kLoadField || field == kDigestField || field == kContentField || field == kAttachmentField;
 }
 
 // With the value "allow", a file may amend a document that has another source, or none.
@@ -32,6 +34,9 @@ inline constexpr std::string_view kLaterWallsHeader = "Later-Walls";
 // In a delete line of a document: the hash that /v1/files/list has returned, which the document must still
 // have. The message of the refusal starts with this name.
 inline constexpr std::string_view kMetadataHashField = "metadata_hash";
+
+// An object in a document line whose ID is a list. See line_amendment.h.
+inline constexpr std::string_view kAmendmentField = "amendment";
 
 // metadata has the form of Passage::metadata. All return an empty string if it has no such string.
 std::string find_document_source(std::string_view metadata);

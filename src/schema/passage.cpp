@@ -306,6 +306,12 @@ Result<PassageLine> parse_passage_line(std::string_view line, const PassageSynta
   }
   Result<PassageLine> parsed = extract_ids(object, syntax);
   DRIFTLESS_RETURN_IF_ERROR(parsed);
+  if (const json::value* amendment =
+          parsed->listed_ids.empty() ? nullptr : object.if_contains(kAmendmentField);
+      amendment != nullptr && is_json_object(*amendment)) {
+    parsed->amendment = format_json(*amendment);
+    object.erase(kAmendmentField);
+  }
   if (const json::value* is_delete = object.if_contains("delete")) {
     if (!is_delete->is_bool()) {
       return make_error(ErrorCode::kInvalidArgument, "delete must be true or false, got {}",

@@ -29,6 +29,7 @@ struct PassageLine {
   bool is_reply = false;
   // The stored texts of a document that has "passages" instead of "text". passage.text is then empty.
   std::vector<std::string> split_texts;
+  std::string amendment;  // The JSON of kAmendmentField, or empty.
 };
 
 // Fields other than id, text, metadata and delete are extra. Unless ignored, they join the metadata or are

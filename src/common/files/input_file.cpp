@@ -105,23 +105,9 @@ Status visit_verified_blocks(const std::filesystem::path& path, FILE* file, Bloc
   return visit_stream_blocks(path, verified_file, nullptr, visitor);
 }
 
-}  // namespace
-
-Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor) {
-  const FilePointer file(path == "-" ? fdopen(dup(STDIN_FILENO), "rb") : std::fopen(path.c_str(), "rbe"),
-                         std::fclose);
-  if (!file) {
-    return make_error(ErrorCode::kIoError, "cannot open {}: {}", path.string(), std::strerror(errno));
-  }
-  const int first_byte = std::ungetc(std::getc(file.get()), file.get());
-  return first_byte == kGzipSignature.front() || ftello(file.get()) >= 0
-             ? visit_verified_blocks(path, file.get(), visitor)
-             : visit_stream_blocks(path, file.get(), nullptr, visitor);
-}
-
-Result<std::string> read_text_file(const std::filesystem::path& path, size_t max_bytes) {
+Result<std::string> collect_text(const std::filesystem::path& path, size_t max_bytes, absl::FunctionRef<Status(BlockVisitor)> visit_blocks) {
   std::string text;
-  DRIFTLESS_RETURN_IF_ERROR(visit_file_blocks(path, [&](std::string_view block, uint64_t) -> Status {
+  DRIFTLESS_RETURN_IF_ERROR(visit_blocks([&](std::string_view block, uint64_t) -> Status {
     if (text.append(block).size() > max_bytes) {
       return make_error(ErrorCode::kTooLarge, "{}: the text exceeds the limit of {} bytes ({} MiB)",
                         path.string(), max_bytes, max_bytes >> 20);
@@ -139,6 +125,30 @@ Result<std::string> read_text_file(const std::filesystem::path& path, size_t max
     line_number += code_point == '\n' ? 1 : 0;
   }
   return text;
+}
+
+}  // namespace
+
+Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor) {
+  const FilePointer file(path == "-" ? fdopen(dup(STDIN_FILENO), "rb") : std::fopen(path.c_str(), "rbe"),
+                         std::fclose);
+  if (!file) {
+    return make_error(ErrorCode::kIoError, "cannot open {}: {}", path.string(), std::strerror(errno));
+  }
+  const int first_byte = std::ungetc(std::getc(file.get()), file.get());
+  return first_byte == kGzipSignature.front() || ftello(file.get()) >= 0
+             ? visit_verified_blocks(path, file.get(), visitor)
+             : visit_stream_blocks(path, file.get(), nullptr, visitor);
+}
+
+Result<std::string> read_text_file(const std::filesystem::path& path, size_t max_bytes) {
+  return collect_text(path, max_bytes, [&](BlockVisitor visitor) { return visit_file_blocks(path, visitor); });
+}
+
+Result<std::string> decode_text_file(const std::filesystem::path& path, std::string_view bytes, size_t max_bytes) {
+  const FilePointer file(fmemopen(const_cast<char*>(bytes.empty() ? "" : bytes.data()), bytes.size(), "rb"), std::fclose);
+  DRIFTLESS_CHECK(file != nullptr);
+  return collect_text(path, max_bytes, [&](BlockVisitor visitor) { return visit_stream_blocks(path, file.get(), nullptr, visitor); });
 }
 
 }  // namespace driftless

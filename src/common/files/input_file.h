@@ -20,5 +20,8 @@ using BlockVisitor = absl::FunctionRef<Status(std::string_view block, uint64_t f
 
 // Returns the whole content, which must be UTF-8 of at most max_bytes.
 [[nodiscard]] Result<std::string> read_text_file(const std::filesystem::path& path, size_t max_bytes);
+// The same for the bytes of a file that has been read. path is only for messages.
+[[nodiscard]] Result<std::string> decode_text_file(const std::filesystem::path& path, std::string_view bytes,
+                                                   size_t max_bytes);
 
 }  // namespace driftless

@@ -6,6 +6,7 @@
 #include "common/json.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/routes.h"
+#include "gateway/documents/line_amendment.h"
 #include "gateway/documents/loaded_files.h"
 #include "gateway/selection/change_audit.h"
 #include "query/filter.h"
@@ -23,19 +24,40 @@ bool has_members(const json::value& value, std::initializer_list<std::string_vie
          std::ranges::all_of(names, [&](std::string_view name) { return value.get_object().contains(name); });
 }
 
+// Removes the optional member "details" from body, and returns whether it was true.
+bool take_details_member(json::value& body) {
+  const json::value* details = is_json_object(body) ? body.get_object().if_contains("details") : nullptr;
+  if (details == nullptr || !details->is_bool()) {
+    return false;
+  }
+  const bool has_details = details->get_bool();
+  body.get_object().erase("details");
+  return has_details;
+}
+
+// Null if the gateway may have missed a wall.
+json::value format_wall_fields(const Caller& caller) {
+  if (!caller.wall_guard) {
+    return json::array();
+  }
+  const WallFields& fields = caller.wall_guard->get_wall_fields();
+  return fields ? json::value(json::array(fields->begin(), fields->end())) : json::value();
+}
+
 struct FileQueries {
+  bool has_details = false;
   std::vector<std::string> ids;
   std::vector<std::pair<std::string, size_t>> files;  // The source of each, and the end of its part of ids.
 };
 
 Result<FileQueries> parse_file_queries(std::string_view text) {
-  const Result<json::value> body = parse_json(text);
+  Result<json::value> body = parse_json(text);
   DRIFTLESS_RETURN_IF_ERROR(body);
+  FileQueries queries{.has_details = take_details_member(*body)};
   if (!has_members(*body, {"files"}) || !body->at("files").is_array()) {
     return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with the list files",
                       abbreviate_json(*body));
   }
-  FileQueries queries;
   for (const json::value& file : body->at("files").get_array()) {
     if (!has_members(file, {"source", "ids"}) || !file.at("source").is_string() ||
         !file.at("ids").is_array() ||
@@ -54,7 +76,7 @@ Result<FileQueries> parse_file_queries(std::string_view text) {
 
 // Records the returned IDs in the audit log. A null element stands for no document.
 Result<json::array> format_files(const ApiRequest& request, std::span<const LoadedFile* const> files,
-                                 bool adds_metadata_hash = false) {
+                                 bool adds_metadata_hash = false, bool has_details = false) {
   ChangeAudit audit(request, "documents");
   json::array elements;
   for (const LoadedFile* file : files) {
@@ -68,8 +90,13 @@ Result<json::array> format_files(const ApiRequest& request, std::span<const Load
           json::object{{"id", file->id},
                        {"digest", file->digest.empty() ? json::value() : json::value(file->digest)},
                        {"has_source", !file->source.empty()}});
-      if (adds_metadata_hash) {
+      if (adds_metadata_hash || has_details) {
         elements.back().as_object()[kMetadataHashField] = file->metadata_hash;
+      }
+      if (has_details) {
+        elements.back().as_object()["text_hash"] = format_text_hash(file->text_hash);
+        elements.back().as_object()["metadata"] = parse_metadata(file->metadata);
+        elements.back().as_object()["has_mixed_metadata"] = file->has_mixed_metadata;
       }
       if (file->has_wall_on_id) {
         elements.back().as_object()["has_wall_on_id"] = true;
@@ -108,6 +135,27 @@ std::vector<const LoadedFile*> match_files(const FileQueries& queries,
   return matches;
 }
 
+Result<std::string> format_find_reply(const ApiRequest& request, const FileQueries& queries,
+                                      std::span<const LoadedFile> files) {
+  Result<json::array> matches = format_files(request, match_files(queries, files));
+  DRIFTLESS_RETURN_IF_ERROR(matches);
+  json::object reply{{"files", std::move(*matches)}};
+  if (queries.has_details) {
+    std::vector<const LoadedFile*> visible_files;
+    for (const LoadedFile& file : files) {
+      if (file.is_visible) {
+        visible_files.push_back(&file);
+      }
+    }
+    Result<json::array> documents =
+        format_files(request, visible_files, /*adds_metadata_hash=*/true, /*has_details=*/true);
+    DRIFTLESS_RETURN_IF_ERROR(documents);
+    reply["documents"] = std::move(*documents);
+    reply["wall_fields"] = format_wall_fields(request.caller);
+  }
+  return format_json(reply);
+}
+
 Task<Result<std::string>> serve_find(const GatewayContext& context, const ApiRequest& request) {
   const Result<FileQueries> queries =
       co_await run_work(&context.workers, [&] { return parse_file_queries(request.http.body); });
@@ -119,11 +167,7 @@ Task<Result<std::string>> serve_find(const GatewayContext& context, const ApiReq
   if (!files) {
     co_return tl::unexpected(files.error());
   }
-  co_return co_await run_work(&context.workers, [&] {
-    return format_files(request, match_files(*queries, *files)).map([](json::array elements) {
-      return format_json(json::object{{"files", std::move(elements)}});
-    });
-  });
+  co_return co_await run_work(&context.workers, [&] { return format_find_reply(request, *queries, *files); });
 }
 
 // A cursor is the bucket, a colon, and the last listed ID of that bucket.
@@ -147,7 +191,19 @@ struct ListRequest {
   LoadCursor cursor;
   bool checks_later_walls = false;
   bool lists_only_later_walls = false;
+  bool has_details = false;
+  bool lists_load = true;
 };
+
+// Whether value is an object that gives one of the fields that `load` adds a list of strings.
+bool is_load_field_match(const json::value& value) {
+  if (!is_json_object(value) || value.get_object().size() != 1) {
+    return false;
+  }
+  const auto& [field, values] = *value.get_object().begin();
+  return is_load_field(field) && values.is_array() &&
+         std::ranges::all_of(values.get_array(), &json::value::is_string);
+}
 
 Result<ListRequest> parse_list_request(const ApiRequest& request) {
   Result<json::value> body = parse_json(request.http.body);
@@ -156,10 +212,13 @@ Result<ListRequest> parse_list_request(const ApiRequest& request) {
     body->get_object().emplace("cursor", nullptr);
     body->get_object().emplace("later_walls", nullptr);
   }
-  if (!has_members(*body, {"load", "cursor", "later_walls"}) || !body->at("load").is_string()) {
+  const bool has_details = take_details_member(*body);
+  const bool lists_load = has_members(*body, {"load", "cursor", "later_walls"}) && body->at("load").is_string();
+  if (!lists_load &&
+      (!has_members(*body, {"match", "cursor", "later_walls"}) || !is_load_field_match(body->at("match")))) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "the body is {}: expected an object with the string load, and optionally cursor and later_walls",
+        "the body is {}: expected an object with the string load or the object match, and optionally cursor, later_walls and details",
         abbreviate_json(*body));
   }
   const json::value& later_walls = body->at("later_walls");
@@ -170,8 +229,12 @@ Result<ListRequest> parse_list_request(const ApiRequest& request) {
   Result<LoadCursor> cursor = parse_cursor(body->at("cursor"));
   DRIFTLESS_RETURN_IF_ERROR(cursor);
   json::object filter;
-  filter[kLoadField] = body->at("load");
-  return ListRequest{format_json(filter), std::move(*cursor), !later_walls.is_null(), later_walls == "only"};
+  if (lists_load) {
+    filter[kLoadField] = body->at("load");
+  } else {
+    filter = body->at("match").get_object();
+  }
+  return ListRequest{format_json(filter), std::move(*cursor), !later_walls.is_null(), later_walls == "only", has_details, lists_load};
 }
 
 // A caller cannot tell whether the file of a hidden document is among those that it loads.
@@ -211,7 +274,7 @@ Task<Result<std::string>> serve_file_list(const GatewayContext& context, const A
     co_return R"({"files":[],"next_cursor":null})";
   }
   const bool is_first_page = list->cursor.bucket == 0 && list->cursor.after_id.empty();
-  if (list->checks_later_walls && is_first_page && has_walls && guard->is_caller_restricted()) {
+  if (list->lists_load && list->checks_later_walls && is_first_page && has_walls && guard->is_caller_restricted()) {
     const Status status = co_await check_hidden_documents(context, request.caller, list->load_filter);
     if (!status) {
       co_return tl::unexpected(status.error());
@@ -236,11 +299,14 @@ Task<Result<std::string>> serve_file_list(const GatewayContext& context, const A
       }
     }
     const std::optional<LoadCursor>& next = page->next_cursor;
-    return format_files(request, listed_files, list->checks_later_walls).map([&](json::array elements) {
-      return format_json(
-          json::object{{"files", std::move(elements)},
+    return format_files(request, listed_files, list->checks_later_walls, list->has_details).map([&](json::array elements) {
+      json::object reply{{"files", std::move(elements)},
                        {"next_cursor", next ? json::value(fmt::format("{}:{}", next->bucket, next->after_id))
-                                            : json::value()}});
+                                            : json::value()}};
+      if (list->has_details) {
+        reply["wall_fields"] = format_wall_fields(request.caller);
+      }
+      return format_json(reply);
     });
   });
 }

@@ -187,7 +187,7 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
                                                               rules_.wall_guard, format_passage_id({id})))) {
     return make_error(ErrorCode::kForbidden, "the API key may not change the document with this id");
   }
-  if (line.texts.empty() && !line.expected_metadata_hash && !rules_.is_caller_restricted()) {
+  if (line.texts.empty() && !line.amendment.has_condition() && !rules_.is_caller_restricted()) {
     return std::string();
   }
   if (!line.texts.empty() && !document.metadata.empty() &&
@@ -201,14 +201,7 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
         "the stored passages of the document have too many different metadata to compare: delete "
         "them with the filter document=ID first");
   }
-  if (line.expected_metadata_hash && !document.metadata.empty() &&
-      *line.expected_metadata_hash != compute_metadata_hash(document.metadata, rules_.wall_guard)) {
-    return make_error(
-        ErrorCode::kConflict,
-        "{} is outdated: the document was not deleted, because its metadata or a wall on its ID "
-        "has changed since it was listed",
-        kMetadataHashField);
-  }
+  DRIFTLESS_RETURN_IF_ERROR(check_hashes(line, id));
   if (line.texts.empty()) {
     return std::string();
   }
@@ -217,13 +210,13 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
                       id_bytes, line.texts.size() - 1, kMaxIdBytes);
   }
   DRIFTLESS_RETURN_IF_ERROR(check_file(line, id));
-  Result<std::string> metadata = build_metadata(line.metadata, id, document.metadata);
+  Result<std::string> metadata = build_metadata(line.amendment.keeps_metadata ? select_load_fields(line.metadata) : line.metadata, id, get_base_metadata(line, id));
   if (!metadata || rules_.wall_guard == nullptr) {
     return metadata;
   }
   DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_new_metadata(format_passage_id({id}), *metadata));
-  const Status status = check_replacement(id, *metadata);
-  if (!status && rules_.keeps_later_walls && is_file_line(line.has_id_list, line.metadata)) {
+  const Status status = check_replacement(line, id, *metadata);
+  if (!status && rules_.keeps_later_walls && !line.amendment.keeps_metadata && !get_base_metadata(line, id).empty() && is_file_line(line.has_id_list, line.metadata)) {
     if (Result<std::string> kept_metadata = keep_later_walls(line, id, *metadata)) {
       return kept_metadata;
     }
@@ -232,7 +225,35 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
   return metadata;
 }
 
-Status DocumentDecider::check_replacement(const std::string& id, std::string_view metadata) const {
+Status DocumentDecider::check_hashes(const DocumentLine& line, const std::string& id) const {
+  const Document& document = documents_.at(id);
+  const LineAmendment& expected = line.amendment;
+  const bool is_absent = document.metadata.empty();
+  if (!expected.has_condition() || (is_absent && line.texts.empty())) {
+    return {};
+  }
+  const bool has_other_metadata =
+      expected.metadata_hash &&
+      *expected.metadata_hash != (is_absent ? "" : compute_metadata_hash(document.metadata, rules_.wall_guard));
+  const bool has_other_text = expected.text_hash && (document.is_changed || *expected.text_hash != format_text_hash(document.stored.text_hash()));
+  if (has_other_metadata || has_other_text) {
+    return make_error(ErrorCode::kConflict,
+                      "{} is outdated: the document was not {}, because its {} has changed since it was listed",
+                      kMetadataHashField, line.texts.empty() ? "deleted" : "written",
+                      has_other_metadata ? "metadata or a wall on its ID" : "text");
+  }
+  return {};
+}
+
+std::span<const std::string> DocumentDecider::get_base_metadata(const DocumentLine& line, const std::string& id) const {
+  const std::optional<std::string>& base = line.amendment.base_metadata;
+  return base ? std::span(&*base, 1) : std::span<const std::string>(documents_.at(id).metadata);
+}
+
+Status DocumentDecider::check_replacement(const DocumentLine& line, const std::string& id, std::string_view metadata) const {
+  if (const std::optional<std::string>& base = line.amendment.base_metadata) {
+    DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_replacement(format_passage_id({id}), *base, metadata));
+  }
   for (const std::string& stored : documents_.at(id).metadata) {
     DRIFTLESS_RETURN_IF_ERROR(
         rules_.wall_guard->check_replacement(format_passage_id({id}), stored, metadata));
@@ -243,7 +264,7 @@ Status DocumentDecider::check_replacement(const std::string& id, std::string_vie
 Result<std::string> DocumentDecider::keep_later_walls(const DocumentLine& line, const std::string& id,
                                                       std::string_view declared_metadata) const {
   WallGuard& guard = *rules_.wall_guard;
-  const std::vector<std::string>& stored = documents_.at(id).metadata;
+  const std::span<const std::string> stored = get_base_metadata(line, id);
   Result<std::string> metadata =
       build_metadata(remove_recorded_wall_fields(find_document_digest(stored.front()), line.metadata,
                                                  guard.get_wall_fields()),
@@ -251,7 +272,7 @@ Result<std::string> DocumentDecider::keep_later_walls(const DocumentLine& line, 
   DRIFTLESS_RETURN_IF_ERROR(metadata);
   DRIFTLESS_RETURN_IF_ERROR(guard.check_new_metadata(format_passage_id({id}), *metadata));
   DRIFTLESS_RETURN_IF_ERROR(guard.check_replacement(format_passage_id({id}), declared_metadata, *metadata));
-  DRIFTLESS_RETURN_IF_ERROR(check_replacement(id, *metadata));
+  DRIFTLESS_RETURN_IF_ERROR(check_replacement(line, id, *metadata));
   return metadata;
 }
 
@@ -314,11 +335,11 @@ proto::DocumentMutation& DocumentDecider::prepare_mutation(const DocumentLine& l
     mutations_.emplace_back().set_id(id);
   }
   proto::DocumentMutation& mutation = mutations_[*document.mutation_index];
-  const bool is_plain_delete = line.texts.empty() && line.ids.size() == 1 && !line.expected_metadata_hash &&
+  const bool is_plain_delete = line.texts.empty() && line.ids.size() == 1 && !line.amendment.has_condition() &&
                                !rules_.is_caller_restricted();
   if (!document.is_changed && !is_plain_delete && !rules_.is_cancellation) {
     mutation.set_expected_metadata_digest(document.stored.metadata_digest());
-    if (compares_text(line, id)) {
+    if (line.amendment.text_hash || compares_text(line, id)) {
       mutation.set_expected_text_hash(document.stored.text_hash());
     }
   }

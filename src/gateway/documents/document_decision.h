@@ -8,9 +8,11 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "gateway/documents/line_amendment.h"
 #include "proto/document.pb.h"
 #include "query/filter.h"
 #include "schema/passage.h"
@@ -27,8 +29,8 @@ struct DocumentLine {
   std::optional<size_t> chosen_id_index;              // Replaces find_target_index().
   std::string metadata;                               // As the line gives it.
   std::vector<std::string> texts;                     // Of the passages, as stored. Empty for a delete.
-  std::optional<std::string> expected_metadata_hash;  // Only for a delete. See kMetadataHashField.
   Status shard_refusal;  // Of an earlier round. The line is then decided only to record it.
+  LineAmendment amendment;
 };
 
 // Each passage is indexed with its document's metadata. So that a small request cannot exhaust a node, the
@@ -94,7 +96,10 @@ class DocumentDecider {
 
   // Returns the metadata of the new passages, or an empty string for a delete.
   [[nodiscard]] Result<std::string> validate_line(const DocumentLine& line, const std::string& id) const;
-  [[nodiscard]] Status check_replacement(const std::string& id, std::string_view metadata) const;
+  [[nodiscard]] Status check_hashes(const DocumentLine& line, const std::string& id) const;
+  // Returns the metadata that the line amends.
+  std::span<const std::string> get_base_metadata(const DocumentLine& line, const std::string& id) const;
+  [[nodiscard]] Status check_replacement(const DocumentLine& line, const std::string& id, std::string_view metadata) const;
   // Returns the line's metadata with the stored value of each wall field that it declares as the last load
   // did. Fails if that leaves a wall which declared_metadata, the result without this, is behind.
   [[nodiscard]] Result<std::string> keep_later_walls(const DocumentLine& line, const std::string& id,

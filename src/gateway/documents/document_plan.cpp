@@ -71,6 +71,11 @@ Result<DocumentLine> parse_document_line(std::string_view text, uint32_t line_in
   if (!line.has_id_list) {
     line.ids.push_back(std::move(parsed->passage.id));
   }
+  if (!parsed->amendment.empty()) {
+    Result<LineAmendment> amendment = parse_line_amendment(parsed->amendment);
+    DRIFTLESS_RETURN_IF_ERROR(amendment);
+    line.amendment = std::move(*amendment);
+  }
   if (parsed->is_delete) {
     const Result<boost::json::value> fields = parse_json(text);
     DRIFTLESS_RETURN_IF_ERROR(fields);
@@ -79,7 +84,7 @@ Result<DocumentLine> parse_document_line(std::string_view text, uint32_t line_in
         return make_error(ErrorCode::kInvalidArgument, "{} must be a string, got {}", kMetadataHashField,
                           abbreviate_json(*hash));
       }
-      line.expected_metadata_hash = std::string(hash->get_string());
+      line.amendment.metadata_hash = std::string(hash->get_string());
     }
   } else if (line.texts.empty()) {
     line.texts = split_document_for_storage(parsed->passage.text);

@@ -38,6 +38,9 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Ca
       file.digest = file.digest.substr(0, file.digest.rfind('/')) + "/0";
     }
   }
+  file.text_hash = state.text_hash();
+  file.metadata = state.metadata(0);
+  file.has_mixed_metadata = state.metadata_size() > 1;
   file.metadata_hash = compute_metadata_hash(std::vector(state.metadata().begin(), state.metadata().end()),
                                              caller.wall_guard.get());
   file.has_later_wall =

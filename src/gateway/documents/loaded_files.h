@@ -17,6 +17,9 @@ struct LoadedFile {
   std::string source;  // See document_source.h.
   std::string digest;
   std::string metadata_hash;
+  uint64_t text_hash = 0;
+  std::string metadata;  // Of one passage.
+  bool has_mixed_metadata = false;
   bool is_visible = true;
   bool has_wall_on_id = false;  // Storing the document under another ID would lift a wall.
   // Its ID is its file's path, and the metadata that its load declared may not keep its walls under another.
