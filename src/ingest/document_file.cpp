@@ -146,7 +146,8 @@ Result<std::string> read_document_bytes(const fs::path& path) {
   bytes.reserve(expected_size <= kMaxFileBytes ? expected_size : 0);
   std::array<char, size_t{64} << 10> block;
   while (const size_t block_size = std::fread(block.data(), 1, block.size(), file.get())) {
-    if (const uintmax_t size = std::max<uintmax_t>(expected_size, bytes.size() + block_size); size > kMaxFileBytes) {
+    if (const uintmax_t size = std::max<uintmax_t>(expected_size, bytes.size() + block_size);
+        size > kMaxFileBytes) {
       return make_error(ErrorCode::kTooLarge, "{}: the file has {} bytes, the limit is {} ({} MiB)",
                         path.native(), size, kMaxFileBytes, kMaxFileBytes >> 20);
     }

@@ -32,16 +32,17 @@ struct FileContents {
 // Whether path has one of kDocumentExtensions, in any case. ".txt" and ".md" may precede ".gz".
 bool is_document_file(const std::filesystem::path& path);
 
-// Increase it with each change that gives some file other passages. A load stores it with each document, and a
-// sync reads an unchanged file again if its documents have a lower one. Release 0.3.0 has version 1.
+// Increase it with each change that gives some file other passages. A load stores it with each document, and
+// a sync reads an unchanged file again if its documents have a lower one. Release 0.3.0 has version 1.
 inline constexpr uint32_t kReaderVersion = 1;
 
 // Reads a file or a pipe once. Fails with kTooLarge beyond kMaxFileBytes, and otherwise with kIoError.
 [[nodiscard]] Result<std::string> read_document_bytes(const std::filesystem::path& path);
 
-// The extension of path selects the reader. The result depends only on the file's bytes and on the versions of the
-// readers. An error names the file and the cause. Blocks, and may be called from several threads.
-[[nodiscard]] Result<FileContents> convert_document_bytes(const std::filesystem::path& path, std::string_view bytes);
+// The extension of path selects the reader. The result depends only on the file's bytes and on the versions
+// of the readers. An error names the file and the cause. Blocks, and may be called from several threads.
+[[nodiscard]] Result<FileContents> convert_document_bytes(const std::filesystem::path& path,
+                                                          std::string_view bytes);
 
 // Calls both.
 [[nodiscard]] Result<FileContents> read_document_file(const std::filesystem::path& path);

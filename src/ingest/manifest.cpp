@@ -142,8 +142,9 @@ class RowParser {
   Status check_cells(const Cells& cells) {
     if (has_column(cells, header_[*path_index_]) &&
         (*path_index_ >= cells.size() || !is_document_file(cells[*path_index_]))) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the row is a header that differs from the first one: give all parts the same columns");
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the row is a header that differs from the first one: give all parts the same columns");
     }
     for (size_t index = 0; index < std::max(cells.size(), header_.size()); ++index) {
       const bool has_name = index < header_.size() && !header_[index].empty();

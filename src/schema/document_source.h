@@ -22,7 +22,8 @@ inline constexpr std::string_view kContentField = "document_content";
 inline constexpr std::string_view kAttachmentField = "document_attachment";
 
 inline bool is_load_field(std::string_view field) {
-  return field == kSourceField || field == kLoadField || field == kDigestField || field == kContentField || field == kAttachmentField;
+  return field == kSourceField || field == kLoadField || field == kDigestField || field == kContentField ||
+         field == kAttachmentField;
 }
 
 // With the value "allow", a file may amend a document that has another source, or none.

@@ -105,7 +105,9 @@ def test_load_adds_no_attachment_outside_the_later_wall_of_its_mail(workspace, f
     workspace.run_command("delete", f"--filter=document={ATTACHMENT_IDS[-1]}")
     result = workspace.load_files("room", *flags, access="open", check=False)
     assert list_visible_ids(workspace, secret) == ["room/public.txt"]
-    assert result.returncode == 1 and ATTACHMENT_IDS[-1] in result.stderr
+    assert (result.returncode, ATTACHMENT_IDS[-1] in workspace.list_documents()) == (
+        (0, True) if flags else (1, False)
+    )
 
 
 @pytest.mark.parametrize("deleted_count", [1, 3])

@@ -10,10 +10,6 @@ pytestmark = pytest.mark.xdist_group("concurrent_sync")
 ROOM_ARGUMENTS = ("room", "--metadata=access=open")
 
 
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
-
-
 def sync_with_action(workspace, action, request_path, source=ROOM_ARGUMENTS, is_after=False):
     """Call action once, before or after the first request to request_path. If it returns False, kill the sync."""
     paths = []
@@ -121,13 +117,7 @@ def test_file_that_returns_after_the_mark_keeps_its_document(workspace):
     assert "1 documents unchanged, 1 deleted" in workspace.load_files(*ROOM_ARGUMENTS, "--sync").stdout
 
 
-@pytest.mark.parametrize(
-    "is_wall_earlier",
-    [
-        pytest.param(True, id="earlier_wall", marks=expect_failure("the next sync is refused")),
-        pytest.param(False, id="concurrent_wall", marks=expect_failure("the new ID stays visible")),
-    ],
-)
+@pytest.mark.parametrize("is_wall_earlier", [True, False], ids=["earlier_wall", "concurrent_wall"])
 def test_next_sync_completes_the_move_of_a_killed_one(workspace, is_wall_earlier):
     directory = load_room(workspace)
     secret = workspace.create_key("read", access="restricted")
@@ -144,7 +134,6 @@ def test_next_sync_completes_the_move_of_a_killed_one(workspace, is_wall_earlier
     assert workspace.count_passages(secret) == 1 and result.returncode == 0
 
 
-@expect_failure("the mark exceeds the metadata limit")
 def test_sync_deletes_a_document_at_the_metadata_limit(workspace):
     directory = load_room(workspace)
     for byte_count in range(15_500, 16_384, 10):

@@ -135,11 +135,9 @@ def test_export_does_not_revive_a_document_that_was_deleted_behind_a_wall(worksp
     assert result.returncode == 1 and list(workspace.admin.list_passages()) == []
 
 
-def test_file_that_has_taken_the_name_of_a_walled_one_loads_after_a_delete(workspace, walled_secret):
+def test_moved_file_takes_the_name_of_a_walled_one_without_its_wall(workspace, walled_secret):
     (workspace.directory / SECRET_ID).rename(workspace.directory / "room/renamed.txt")
     (workspace.directory / "room/public.txt").rename(workspace.directory / SECRET_ID)
-    assert workspace.load_files("room", "--sync", access="open", client="acme", check=False).returncode == 1
-    workspace.run_command("delete", f"--filter=document={SECRET_ID}")
     workspace.load_files("room", "--sync", access="open", client="acme")
     assert workspace.list_documents() == {
         "room/renamed.txt": {"access": "restricted", "client": "acme"},
@@ -351,9 +349,8 @@ def test_interrupted_sync_loses_no_wall_that_the_old_id_gets_meanwhile(workspace
     for kill_index in range(delete_index, request_count):
         prepare_move(workspace)
         assert sync_with_update(workspace, delete_index, kill_index)[0].returncode == -signal.SIGKILL
-        assert SECRET_ID in workspace.expect_refusal("room", "--sync", access="open")
-        documents = workspace.list_documents()
-        assert documents[SECRET_ID] == {"access": "restricted"} and "room/renamed.txt" in documents
+        workspace.load_files("room", "--sync", access="open")
+        assert workspace.list_documents() == {"room/renamed.txt": {"access": "restricted"}}
 
 
 @pytest.mark.parametrize("change", ["edit", "wall_on_id"])

@@ -73,6 +73,12 @@ def test_utf8_is_not_read_as_a_code_page(workspace, encoding):
         ("path,client\na.txt,acme\n,globex\n", 'row 3: the column "path" is empty'),
         ("path,client\na.txt,acme\n./a.txt,globex\n", "also that of row 2"),
         ("path,id\na.txt,7\nsub/b.txt,7\n", 'row 3: the ID "7" is also that of row 2'),
+        ("path,title,client,note\na.txt,Supply, amended,acme,\n", "row 2: the row has 5 cells, expected 4"),
+        ("path,title,client,\na.txt,NDA,acme\nsub/b.txt,Supply, amended,\n", "row 3: the row has 4 cells"),
+        (
+            "path,title,client\na.txt,NDA,\npath,client,title\nsub/b.txt,acme,Loan\n",
+            "row 3: the row is a header",
+        ),
         ("path,document_load\na.txt,7\n", "rename it"),
     ],
 )

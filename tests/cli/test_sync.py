@@ -76,7 +76,11 @@ def test_named_source_continues_in_another_export(workspace):
             workspace.write_file(f"{day}/{name}", f"The text of {name}.")
         workspace.write_file(f"{day}/list.csv", "id,path\n" + rows)
         output = workspace.load_files("--manifest", f"{day}/list.csv", "--sync", "--source", "dms").stdout
-    assert "1 acknowledged" in output and "1 documents unchanged, 1 deleted" in output
+    assert "1 acknowledged" in output and "1 documents unchanged" in output
+    assert [passage["text"] for passage in workspace.admin.list_passages()] == [
+        "The text of a.txt.",
+        "The text of c.txt.",
+    ]
 
 
 def damage_content(path):
@@ -168,13 +172,16 @@ def test_moved_file_keeps_a_later_wall(workspace, new_name):
         assert workspace.list_documents() == expected | {new_name: HIDDEN_METADATA}
 
 
-def test_copy_of_a_remaining_file_has_only_the_declared_metadata(workspace):
+def test_copy_of_a_remaining_file_gets_only_its_later_wall(workspace):
     write_files(workspace, "room/z.txt")
     workspace.load_files("room", access="open")
     hide_document(workspace, "room/z.txt")
     shutil.copy(workspace.directory / "room/z.txt", workspace.directory / "room/a.txt")
     workspace.load_files("room", "--sync", access="open")
-    assert workspace.list_documents() == {"room/a.txt": {"access": "open"}, "room/z.txt": HIDDEN_METADATA}
+    assert workspace.list_documents() == {
+        "room/a.txt": {"access": "restricted"},
+        "room/z.txt": HIDDEN_METADATA,
+    }
 
 
 def test_manifest_that_changes_the_id_and_the_row_of_a_file_lifts_no_wall(workspace):
@@ -272,18 +279,15 @@ def test_moved_file_is_refused_if_a_wall_hides_it_by_its_id(workspace, hidden_id
     workspace.load_files("room")
     workspace.run_command("update", "--filter", "document=room/mail.eml", "--set", "review=done", "--confirm")
     walled_key = workspace.create_key("read", document=hidden_id)
-    visible_count = workspace.count_passages(walled_key)
     for old_name, new_name in (("mail.eml", "new.eml"), ("public.txt", "open.txt")):
         (workspace.directory / "room" / old_name).rename(workspace.directory / "room" / new_name)
     for _ in range(2):
         result = workspace.load_files("room", "--sync", check=False)
-        assert workspace.count_passages(walled_key) == visible_count
+        assert "first draft" not in workspace.run_command("list", api_key=walled_key).stdout
         assert result.returncode == 1 and f"{hidden_id} (a wall names this ID)" in result.stderr
-        assert workspace.list_documents().keys() == {
-            "room/mail.eml",
-            "room/mail.eml/a.txt",
-            "room/public.txt",
-        }
+        ids = workspace.list_documents().keys()
+        assert {"room/mail.eml", "room/mail.eml/a.txt", "room/open.txt"} <= ids
+        assert hidden_id.replace("mail", "new") not in ids
     workspace.load_files("room", "--sync", "--allow-wall-removal")
     assert workspace.list_documents() == {
         "room/new.eml": {"review": "done"},

@@ -187,7 +187,8 @@ class Sequence:
         source = (
             [self.room, "--metadata=access=open"] if self.mode == "directory" else ["--manifest=list.csv"]
         )
-        return ["load", "--documents", *source, *flags]
+        # The directory old is often empty.
+        return ["load", "--documents", *source, *flags, *(["--confirm"] if "--sync" in flags else [])]
 
     def run_command(self, arguments):
         result = self.workspace.run_command(*arguments, check=False)

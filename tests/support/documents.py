@@ -23,7 +23,7 @@ def check_document(cluster, document_id, clauses, *, has_source=False, **metadat
     for passage in stored:
         # The value depends on the host and the test's directory.
         assert (passage["metadata"].pop("document_source", None) is not None) == has_source
-        for field in ("document_load", "document_digest") if has_source else ():
+        for field in ("document_load", "document_digest", "document_content") if has_source else ():
             passage["metadata"].pop(field, None)
     assert {passage["id"]: (passage["text"], passage["metadata"]) for passage in stored} == {
         f"{document_id}#{index}": (text, metadata | {"document": document_id})

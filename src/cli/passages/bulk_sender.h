@@ -40,11 +40,6 @@ class BulkSender {
   // follow.
   [[nodiscard]] Status finish();
 
-  // For the following lines. Call finish() first.
-  void add_header(std::string name, std::string value) {
-    headers_.emplace_back(std::move(name), std::move(value));
-  }
-
   const HttpHeaders& get_headers() const { return headers_; }
   bool has_failed() const { return !status_; }
   uint64_t get_acknowledged_count() const { return acknowledged_count_; }
@@ -72,7 +67,7 @@ class BulkSender {
 
   GatewayClient& client_;
   const std::string target_;
-  HttpHeaders headers_;
+  const HttpHeaders headers_;
   std::atomic<size_t> body_bytes_;
   const size_t concurrency_;
   RejectionHandler on_rejected_;

@@ -21,25 +21,11 @@ void append_visible_characters(std::string& output, std::string_view text) {
   }
 }
 
-// Returns them in the form of a line's member "passages".
-json::array read_passages(GatewayClient& client, const std::string& id) {
-  json::array passages = read_stored_passages(client, id).value_or(json::array());
-  for (json::value& passage : passages) {
-    json::object stored = std::exchange(passage.as_object(), {});
-    for (const char* name : {"text", "page", "clause", "layout"}) {
-      if (json::value* value = stored.if_contains(name)) {
-        passage.as_object()[name] = std::move(*value);
-      }
-    }
-  }
-  return passages;
-}
-
 }  // namespace
 
 void adopt_document(GatewayClient& client, const HttpHeaders& headers, const std::string& id,
                     std::span<const std::string> stored_texts, const json::object& metadata) {
-  json::array passages = read_passages(client, id);
+  json::array passages = read_stored_passages(client, id).value_or(json::array());
   std::string document_characters;
   for (const json::value& passage : passages) {
     append_visible_characters(document_characters, passage.at("text").as_string());

@@ -1,5 +1,6 @@
 #include "cli/passages/document_ids.h"
 
+#include <fmt/format.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -16,6 +17,9 @@ namespace driftless {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kNamedLoadPrefix = "named-";
+constexpr char kDeclaredIdSeparator = '_';
 
 // A new document's relative ID is one of these, followed by a suffix of the file's absolute path.
 constexpr std::array kRelativePrefixes{"", "./", "../", "../../", "../../../"};
@@ -65,12 +69,18 @@ std::string compute_digest(std::string_view text) {
   return encode_hex(compute_sha256(text).substr(0, kDigestBytes));
 }
 
-std::string compute_path_digest(const std::string& path) {
+// A path stays absolute if its links cannot be resolved, as below a directory that the user may not search.
+fs::path resolve_links(const fs::path& path) {
   std::error_code error;
-  const fs::path canonical = fs::weakly_canonical(fs::absolute(path, error), error);
+  const fs::path absolute = fs::absolute(path, error);
+  const fs::path canonical = fs::weakly_canonical(absolute, error);
+  return error ? normalize_path(absolute) : canonical;
+}
+
+std::string compute_path_digest(const fs::path& resolved_path) {
   utsname system{};
   DRIFTLESS_CHECK(uname(&system) == 0);
-  return compute_digest(system.nodename + (error ? path : canonical.native()));
+  return compute_digest(system.nodename + resolved_path.native());
 }
 
 }  // namespace
@@ -109,17 +119,47 @@ std::vector<std::string> list_document_ids(const std::string& path) {
   return ids;
 }
 
+std::string get_absolute_path(const std::string& path) {
+  std::error_code error;
+  return normalize_path(fs::absolute(path, error));
+}
+
+fs::path locate_entry(const fs::path& path) {
+  std::error_code error;
+  return resolve_links(fs::absolute(path, error).parent_path()) / path.filename();
+}
+
 // With the prefixes, no filter reads a digest as a number.
 std::string compute_file_source(const std::string& path) {
-  return std::string(kFileSourcePrefix) + compute_path_digest(path);
+  return std::string(kFileSourcePrefix) + compute_path_digest(locate_entry(path));
+}
+
+std::string compute_target_source(const std::string& path) {
+  return std::string(kFileSourcePrefix) + compute_path_digest(resolve_links(path));
+}
+
+std::string add_declared_id(const std::string& source, const std::string& id) {
+  return fmt::format("{}{}{:016x}", source, kDeclaredIdSeparator, hash_bytes(id));
+}
+
+std::string get_path_source(const std::string& source) {
+  return source.substr(0, source.find(kDeclaredIdSeparator));
 }
 
 std::string compute_load_id(const std::string& path) {
-  return "load-" + compute_path_digest(path);
+  return "load-" + compute_path_digest(resolve_links(path));
+}
+
+std::string compute_manifest_load_id(const std::string& path) {
+  return "load-" + compute_path_digest(locate_entry(path));
 }
 
 std::string compute_named_load_id(const std::string& name) {
-  return "named-" + compute_digest(name);
+  return std::string(kNamedLoadPrefix) + compute_digest(name);
+}
+
+bool is_named_load_id(std::string_view load_id) {
+  return load_id.starts_with(kNamedLoadPrefix);
 }
 
 }  // namespace driftless

@@ -92,6 +92,7 @@ Result<InputFiles> expand_arguments(const std::vector<std::string>& arguments, c
   const std::string metadata = format_metadata(options.metadata);
   for (const std::string& path : arguments) {
     if (leads_to_directory(path)) {
+      inputs.directories.push_back(path);
       DRIFTLESS_RETURN_IF_ERROR(
           add_directory(path, {.metadata = metadata, .load_id = compute_load_id(path)}, inputs));
     } else if (is_document_file(path)) {
@@ -123,8 +124,23 @@ fs::path find_base_directory(const std::vector<std::string>& arguments, const fs
              : directory;
 }
 
+// A pipe and a name of a file descriptor, such as /dev/stdin, stand for another manifest each time.
+bool has_stable_path(const std::string& manifest_path) {
+  std::error_code error;
+  const fs::path path = locate_entry(manifest_path);
+  return fs::is_regular_file(path, error) && path.parent_path() != "/dev" &&
+         !path.native().starts_with("/proc/");
+}
+
 Result<std::vector<InputFile>> list_manifest_files(const std::vector<std::string>& arguments,
                                                    const InputOptions& options) {
+  const bool is_stable = has_stable_path(options.manifest_path);
+  if (!is_stable && options.is_sync && options.source_name.empty()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the manifest {} has no path by which the next sync could recognize it: pass --source NAME",
+        options.manifest_path);
+  }
   Result<std::vector<ManifestRow>> rows = read_manifest(options.manifest_path, options.manifest_syntax);
   DRIFTLESS_RETURN_IF_ERROR(rows);
   DRIFTLESS_RETURN_IF_ERROR(check_field_names(options.manifest_path, rows->front().metadata));
@@ -137,22 +153,18 @@ Result<std::vector<InputFile>> list_manifest_files(const std::vector<std::string
     }
   }
   const fs::path directory = find_base_directory(arguments, options.manifest_path, *rows);
-  const std::string load_id = compute_load_id(options.manifest_path);
+  const std::string load_id = is_stable ? compute_manifest_load_id(options.manifest_path) : "";
+  const std::string target_load_id = is_stable ? compute_load_id(options.manifest_path) : "";
   std::vector<InputFile> files;
   for (ManifestRow& row : *rows) {
     row.metadata.insert(options.metadata.begin(), options.metadata.end());
     files.push_back({.path = directory / row.path,
                      .id = std::move(row.id),
                      .metadata = format_metadata(row.metadata),
-                     .load_id = load_id});
+                     .load_id = load_id,
+                     .former_load_id = target_load_id == load_id ? "" : target_load_id});
   }
   return files;
-}
-
-// Resolves the links among the directories, but not the file's own name.
-fs::path locate_entry(const fs::path& path) {
-  std::error_code error;
-  return fs::weakly_canonical(fs::absolute(path, error).parent_path(), error) / path.filename();
 }
 
 Result<InputFiles> select_manifest_files(const std::vector<std::string>& arguments,
@@ -160,7 +172,8 @@ Result<InputFiles> select_manifest_files(const std::vector<std::string>& argumen
   Result<std::vector<InputFile>> files = list_manifest_files(arguments, options);
   DRIFTLESS_RETURN_IF_ERROR(files);
   if (arguments.empty()) {
-    return InputFiles{std::move(*files)};
+    return InputFiles{.files = std::move(*files),
+                      .directories = {locate_entry(options.manifest_path).parent_path()}};
   }
   const Result<InputFiles> found = expand_arguments(arguments, {});
   DRIFTLESS_RETURN_IF_ERROR(found);
@@ -168,16 +181,19 @@ Result<InputFiles> select_manifest_files(const std::vector<std::string>& argumen
   for (const std::string& path : arguments) {
     argument_paths.insert(leads_to_directory(path) ? fs::canonical(path) : locate_entry(path));
   }
-  InputFiles inputs;
+  InputFiles inputs{.directories = found->directories};
+  const std::string load_id = files->front().load_id;
   absl::flat_hash_set<std::string> listed_paths;
   for (InputFile& file : *files) {
     fs::path path = locate_entry(file.path);
     listed_paths.insert(path);
+    file.is_partial_load = !options.is_sync || argument_paths.contains(path.native());
     while (!argument_paths.contains(path.native()) && path.has_relative_path()) {
       path = path.parent_path();
     }
     (argument_paths.contains(path.native()) ? inputs.files : inputs.skipped_files).push_back(std::move(file));
   }
+  const size_t skipped_row_count = inputs.skipped_files.size();
   for (const InputFile& file : found->files) {
     if (listed_paths.contains(locate_entry(file.path).native())) {
       continue;
@@ -186,6 +202,7 @@ Result<InputFiles> select_manifest_files(const std::vector<std::string>& argumen
       return make_error(ErrorCode::kInvalidArgument, "{} has no row for {}", options.manifest_path,
                         file.path);
     }
+    inputs.skipped_files.push_back({.path = file.path, .load_id = load_id});
     if (options.prints_warnings) {
       print_diagnostic("warning: skipped {}, which has no row in {}\n", make_printable(file.path),
                        make_printable(options.manifest_path));
@@ -195,9 +212,9 @@ Result<InputFiles> select_manifest_files(const std::vector<std::string>& argumen
     return make_error(ErrorCode::kInvalidArgument, "no path of {} is within the arguments; its first is {}",
                       options.manifest_path, inputs.skipped_files.front().path);
   }
-  if (!inputs.skipped_files.empty() && options.prints_warnings) {
+  if (skipped_row_count != 0 && options.prints_warnings) {
     print_diagnostic("warning: skipped {} rows of {}, whose files are outside the arguments\n",
-                     inputs.skipped_files.size(), make_printable(options.manifest_path));
+                     skipped_row_count, make_printable(options.manifest_path));
   }
   return inputs;
 }
@@ -222,9 +239,12 @@ Result<InputFiles> list_input_files(const std::vector<std::string>& arguments, c
   }
   if (!options.source_name.empty()) {
     const std::string load_id = compute_named_load_id(options.source_name);
-    for (InputFile& file : inputs->files) {
-      file.load_id = load_id;
-      file.is_partial_load = !has_manifest && !options.is_sync;
+    for (std::vector<InputFile>* files : {&inputs->files, &inputs->skipped_files}) {
+      for (InputFile& file : *files) {
+        file.load_id = load_id;
+        file.former_load_id.clear();
+        file.is_partial_load = has_manifest ? file.is_partial_load : !options.is_sync;
+      }
     }
   }
   return inputs;

@@ -16,6 +16,7 @@ struct InputFile {
   std::string id;              // Empty unless a manifest declares it.
   std::string metadata;        // As in Passage::metadata.
   std::string load_id;         // See kLoadField. Empty for a file that an argument names.
+  std::string former_load_id;  // What release 0.3.0 stored for a link to a manifest, if that differs.
   // Whether the load may cover only a part of the source, so that metadata is not the source's declaration.
   bool is_partial_load = false;
 };
@@ -24,6 +25,7 @@ struct InputFiles {
   std::vector<InputFile> files;
   // What exists and is not loaded. A sync keeps its documents.
   std::vector<InputFile> skipped_files;
+  std::vector<std::string> directories;  // The arguments, or else the one of the manifest.
 };
 
 struct InputOptions {

@@ -43,7 +43,8 @@ Status run_load(GatewayClient& client, LoadCommandOptions options) {
   options.inputs.manifest_syntax.ignored_columns = options.load.ignored_fields;
   // A pipe cannot be read again.
   std::error_code error;
-  if (std::filesystem::is_fifo(options.inputs.manifest_path, error)) {
+  if (!options.inputs.manifest_path.empty() &&
+      !std::filesystem::is_regular_file(options.inputs.manifest_path, error)) {
     return load_input_files(client, options.load,
                             [inputs = list_document_inputs(options)] { return inputs; });
   }
@@ -84,7 +85,12 @@ void add_document_options(CLI::App& command, LoadCommandOptions& options) {
       .add_option(
           "--source", options.inputs.source_name,
           "Name by which --sync recognizes the earlier loads, instead of the directory's or manifest's path")
+      ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; })
       ->needs("--documents");
+  command
+      .add_flag("--confirm", options.load.confirms_deletes,
+                "Let --sync delete all documents of an empty directory, or over a tenth of the source")
+      ->needs("--sync");
   command
       .add_flag("--amend", options.load.allows_source_change,
                 "Replace the document with a file's ID even if another file may have been loaded as it")

@@ -2,10 +2,7 @@
 
 #include "access/wall_fields.h"
 #include "cli/passages/document_file_loader.h"
-#include "cli/standard_streams.h"
-#include "common/hash.h"
 #include "common/json.h"
-#include "common/passages/document_id.h"
 #include "ingest/document_file.h"
 #include "schema/document_source.h"
 #include "schema/line_reader.h"
@@ -35,6 +32,9 @@ HttpHeaders make_request_headers(const FileLoadOptions& options) {
   HttpHeaders headers{{std::string(kDateOrderHeader), options.date_order},
                       {std::string(kWallRemovalHeader), options.may_remove_walls ? "allow" : "strict"},
                       {std::string(kSourceChangeHeader), options.allows_source_change ? "allow" : "refuse"}};
+  if (options.is_sync) {
+    headers.emplace_back(kLaterWallsHeader, "keep");
+  }
   std::ranges::copy(options.extra_headers, std::back_inserter(headers));
   return headers;
 }
@@ -68,10 +68,38 @@ class FileLoader {
         inputs_(inputs),
         report_(options.has_documents ? "documents" : "lines", sum_file_sizes(inputs)),
         sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk", make_request_headers(options),
-                options.concurrency, std::bind_front(&LoadReport::report_rejection, &report_)) {}
+                options.concurrency, std::bind_front(&FileLoader::report_rejection, this)) {}
 
-  Status load_all_files(const DocumentDigests& repeated_moves, const InputLister& list_inputs) {
-    DRIFTLESS_RETURN_IF_ERROR(document_files_.begin_load(inputs_, options_.is_sync, repeated_moves));
+  Status load_all_files(const InputLister& list_inputs) {
+    if (options_.is_sync) {
+      report_.record_status(document_files_.sync_files(inputs_, list_inputs));
+    } else {
+      DRIFTLESS_RETURN_IF_ERROR(load_groups());
+    }
+    report_.record_status(sender_.finish());
+    Status status = report_.finish_report(
+        sender_, options_.has_documents,
+        (options_.skips_invalid_lines ? invalid_count_ : 0) + document_files_.get_repeated_count());
+    if (options_.is_sync) {
+      fmt::print("{} documents unchanged, {} deleted\n", document_files_.get_unchanged_count(),
+                 document_files_.get_deleted_count());
+    }
+    return status;
+  }
+
+ private:
+  void report_rejection(const BulkSender::LineLocation& location, std::string_view message) {
+    if (location.number == 0) {
+      document_files_.report_rejection(location, message);
+    } else {
+      report_.report_rejection(location, message);
+    }
+  }
+
+  Status load_groups() {
+    if (std::ranges::any_of(inputs_.files, &InputFile::is_json_lines)) {
+      DRIFTLESS_RETURN_IF_ERROR(document_files_.check_files(inputs_));
+    }
     for (std::span<const InputFile> files = inputs_.files; !files.empty();) {
       const size_t document_file_count =
           std::ranges::find(files, true, &InputFile::is_json_lines) - files.begin();
@@ -79,21 +107,9 @@ class FileLoader {
       load_group(group);
       files = files.subspan(group.size());
     }
-    report_.record_status(sender_.finish());
-    Status status = report_.finish_report(sender_, options_.has_documents,
-                                          options_.skips_invalid_lines ? invalid_count_ : 0);
-    if (!options_.is_sync || has_failed()) {
-      return status;
-    }
-    const Status delete_status = delete_absent_documents(list_inputs);
-    return status ? delete_status : status;
+    return {};
   }
 
-  // Whether the sync could not delete a document, because that has changed since the sync began.
-  bool has_outdated_delete() const { return !changed_ids_.empty(); }
-  DocumentDigests list_outdated_moves() const { return document_files_.list_moves(changed_ids_); }
-
- private:
   // group is one JSON Lines file, or consecutive document files.
   void load_group(std::span<const InputFile> group) {
     const std::string& path = group.front().path;
@@ -107,7 +123,7 @@ class FileLoader {
       }
       report_.complete_file(sender_, path);
     } else if (sender_.finish()) {  // The earlier lines may create or delete a file's document.
-      const Status status = document_files_.load_files(group);
+      const Status status = document_files_.load_files({.files = {group.begin(), group.end()}});
       has_failed_lookup_ = !status;
       report_.record_status(status);
     }
@@ -139,73 +155,6 @@ class FileLoader {
     });
   }
 
-  // A restore of missing passages withholds those that were deleted with other metadata than its backup has.
-  // Otherwise it would revive the old ID of a renamed file, beside the new one and outside its later walls.
-  // The digest stays, because it shows a later wall to the next sync if this one does not delete the
-  // document.
-  Status mark_documents(const AbsentDocuments& documents) {
-    constexpr size_t kIdsPerUpdate = 500;
-    constexpr size_t kMarkBytes = 4;
-    const std::string mark = std::string(kDeleteMarkPrefix) + encode_hex(generate_random_bytes(kMarkBytes));
-    for (auto entry = documents.begin(); entry != documents.end();) {
-      const std::string_view load_id = entry->second.load_id;
-      boost::json::array ids;
-      for (; entry != documents.end() && entry->second.load_id == load_id && ids.size() < kIdsPerUpdate;
-           ++entry) {
-        ids.emplace_back(entry->first);
-      }
-      // Without kLoadField in the filter, the update would take a document back from another source.
-      const boost::json::object update{
-          {"filter", boost::json::object{{kDocumentField, std::move(ids)}, {kLoadField, load_id}}},
-          {"set", boost::json::object{{kLoadField, boost::json::array{load_id, mark}}}},
-          {"confirm", true}};
-      DRIFTLESS_RETURN_IF_ERROR(send_write(client_, {"POST", "/v1/update", format_json(update)}).body);
-    }
-    return {};
-  }
-
-  Status delete_absent_documents(const InputLister& list_inputs) {
-    // inputs_ is older than the listing of the documents, which may have those of another load's new files.
-    if (!document_files_.get_absent_documents().empty()) {
-      const Result<InputFiles> current_inputs = list_inputs();
-      DRIFTLESS_RETURN_IF_ERROR(current_inputs);
-      document_files_.keep_documents_of_added_files(inputs_, *current_inputs);
-    }
-    AbsentDocuments documents = document_files_.get_absent_documents();
-    if (const std::string& path = document_files_.get_unidentified_path();
-        !path.empty() && !documents.empty()) {
-      report_.print_message(
-          fmt::format("{} documents were not deleted, because one may have moved to {}: make that file "
-                      "readable, or remove it from the source",
-                      documents.size(), path));
-      documents.clear();
-    }
-    DRIFTLESS_RETURN_IF_ERROR(mark_documents(documents));
-    BulkSender sender(client_, "/v1/documents", make_request_headers(options_), options_.concurrency,
-                      [this](const BulkSender::LineLocation& location, std::string_view message) {
-                        report_.report_rejection(location, message);
-                        if (message.starts_with(kMetadataHashField)) {
-                          changed_ids_.emplace_back(location.source);
-                        }
-                      });
-    for (const auto& [id, document] : documents) {
-      boost::json::object line{{"id", id}, {"delete", true}};
-      if (!options_.may_remove_walls) {
-        line[kMetadataHashField] = document.metadata_hash;
-      }
-      std::ignore = sender.add_line({&id, 1}, format_json(line), {id});
-    }
-    const Status status = sender.finish();
-    fmt::print("{} documents unchanged, {} deleted\n", document_files_.get_unchanged_count(),
-               sender.get_acknowledged_count());
-    DRIFTLESS_RETURN_IF_ERROR(status);
-    if (sender.get_acknowledged_count() != documents.size()) {
-      return make_error(ErrorCode::kInvalidArgument, "{} of {} deletes were rejected",
-                        documents.size() - sender.get_acknowledged_count(), documents.size());
-    }
-    return {};
-  }
-
   bool has_failed() const { return has_failed_lookup_ || sender_.has_failed(); }
 
   GatewayClient& client_;
@@ -213,9 +162,7 @@ class FileLoader {
   const InputFiles& inputs_;
   LoadReport report_;
   BulkSender sender_;
-  DocumentFileLoader document_files_{client_, sender_, report_, options_.date_order,
-                                     options_.may_remove_walls};
-  std::vector<std::string> changed_ids_;  // Of the documents whose deletes were outdated.
+  DocumentFileLoader document_files_{client_, options_, sender_, report_};
   bool has_failed_lookup_ = false;
   uint64_t invalid_count_ = 0;  // The rejected lines that were not sent.
 };
@@ -233,24 +180,7 @@ Status load_input_files(GatewayClient& client, const FileLoadOptions& options,
   if (probe->status >= 300 && probe->status != 429 && probe->status < 500) {
     return tl::unexpected(parse_error_response(*probe));
   }
-  constexpr int kMaxAttemptCount = 3;
-  DocumentDigests repeated_moves;
-  for (int attempt_count = 1;; ++attempt_count) {
-    FileLoader loader(client, options, *inputs);
-    Status status = loader.load_all_files(repeated_moves, list_inputs);
-    if (!loader.has_outdated_delete()) {
-      return status;
-    }
-    print_diagnostic("if such a document's file has a new ID, that may lack the change: the sync {}\n",
-                     attempt_count == kMaxAttemptCount ? "does not start again" : "starts again");
-    if (attempt_count == kMaxAttemptCount) {
-      return status;
-    }
-    repeated_moves = loader.list_outdated_moves();
-    // The next attempt also lists the documents of files that another load has added meanwhile.
-    inputs = list_inputs();
-    DRIFTLESS_RETURN_IF_ERROR(inputs);
-  }
+  return FileLoader(client, options, *inputs).load_all_files(list_inputs);
 }
 
 Status load_files(GatewayClient& client, const FileLoadOptions& options) {

@@ -24,6 +24,7 @@ struct FileLoadOptions {
   bool has_documents = false;
   bool allows_source_change = false;  // See kSourceChangeHeader.
   bool is_sync = false;
+  bool confirms_deletes = false;
 };
 
 // Prints progress, each rejected line and a summary. Succeeds only if every line was acknowledged.

@@ -31,9 +31,6 @@ void LoadReport::update_progress(const BulkSender& sender, uint64_t file_offset)
 
 void LoadReport::report_rejection(const BulkSender::LineLocation& location, std::string_view message) {
   ++rejected_count_;
-  if (location.number == 0) {
-    rejected_files_.emplace(location.source);
-  }
   print_message(location.source.empty() ? std::string(message)
                                         : fmt::format("{}: {}", location.format_location(), message));
 }

@@ -1,7 +1,6 @@
 // The progress, the messages and the result of one load.
 #pragma once
 
-#include <set>
 #include <string>
 
 #include "cli/client/progress_bar.h"
@@ -23,8 +22,6 @@ class LoadReport {
 
   // An empty location means that message names it.
   void report_rejection(const BulkSender::LineLocation& location, std::string_view message);
-  // Whether the gateway has rejected the line of this file or attachment.
-  bool is_file_rejected(std::string_view name) const { return rejected_files_.contains(name); }
   // The last error is the load's result, and the earlier ones are printed.
   void record_status(const Status& status);
   void print_message(std::string_view message);
@@ -43,7 +40,6 @@ class LoadReport {
   uint64_t completed_bytes_ = 0;
   uint64_t submitted_count_ = 0;
   uint64_t rejected_count_ = 0;
-  std::set<std::string, std::less<>> rejected_files_;
 };
 
 // Returns 0 for a pipe.

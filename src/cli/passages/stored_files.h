@@ -2,13 +2,13 @@
 #pragma once
 
 #include <boost/json/array.hpp>
-#include <map>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "cli/loading/load_state.h"
 #include "common/result.h"
+#include "http/message.h"
 
 namespace driftless {
 
@@ -19,36 +19,42 @@ struct FileQuery {
   std::vector<std::string> ids;
 };
 
-struct StoredFile {
-  std::string id;  // Empty if the document is behind the API key's wall.
-  std::string digest;
-  bool has_source = true;
-  bool has_wall_on_id = false;  // Storing the document under another ID would lift a wall.
-  bool has_later_wall = false;
-  std::string source;  // Set only with has_later_wall.
+// Collects the visible documents that its requests return. Not thread-safe.
+class StoredFileReader {
+ public:
+  // headers are those of the writes, because a metadata hash depends on kWallRemovalHeader.
+  StoredFileReader(GatewayClient& client, HttpHeaders headers, bool may_remove_walls)
+      : client_(client), headers_(std::move(headers)), may_remove_walls_(may_remove_walls) {}
+
+  // Adds the documents whose kLoadField is load_id, as part of the source.
+  [[nodiscard]] Status list_source(const std::string& load_id, bool lists_only_later_walls);
+  // Adds the documents in which field, one that `load` adds, has one of the values.
+  [[nodiscard]] Status list_matches(std::string_view field, std::span<const std::string> values,
+                                    bool lists_only_later_walls);
+  // Adds the documents with the IDs of the queries. Returns for each query whether a hidden one has its
+  // source.
+  [[nodiscard]] Result<std::vector<bool>> find_documents(std::span<const FileQuery> queries);
+
+  StoredFiles& get_files() { return files_; }
+  // Those of the last reply that has named them.
+  const WallFields& get_wall_fields() const { return wall_fields_; }
+
+ private:
+  Result<boost::json::object> post_query(const char* target, const std::string& body);
+  Status list_documents(boost::json::object request, bool is_source);
+
+  GatewayClient& client_;
+  const HttpHeaders headers_;
+  const bool may_remove_walls_;
+  StoredFiles files_;
+  WallFields wall_fields_{std::in_place};
 };
 
-// Returns, for each query, the first of its IDs whose document has its source, or else that has none.
-[[nodiscard]] Result<std::vector<std::optional<StoredFile>>> find_stored_files(
-    GatewayClient& client, std::span<const FileQuery> queries);
-
-// Returns the document's visible passages, as GET /v1/document has them.
+// Returns the document's visible passages, in the form of a line's member "passages".
 [[nodiscard]] Result<boost::json::array> read_stored_passages(GatewayClient& client, const std::string& id);
 
-// By document ID.
-using DocumentDigests = std::map<std::string, std::string>;
-
-// The member later_walls of POST /v1/files/list.
-enum class LaterWalls { kIgnore, kCheck, kOnly };
-
-struct LoadedDocuments {
-  DocumentDigests digests;
-  std::map<std::string, std::string> metadata_hashes;  // By ID. Only with LaterWalls::kCheck.
-  std::vector<StoredFile> later_wall_documents;
-};
-
-// Returns the visible documents whose kLoadField is load_id.
-[[nodiscard]] Result<LoadedDocuments> list_loaded_documents(GatewayClient& client, const std::string& load_id,
-                                                            LaterWalls later_walls);
+// Returns their stored texts. Fails with kPreconditionFailed if the text has changed since it was listed.
+[[nodiscard]] Result<std::vector<std::string>> read_stored_texts(GatewayClient& client,
+                                                                 const ListedDocument& document);
 
 }  // namespace driftless

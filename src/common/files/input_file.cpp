@@ -105,7 +105,8 @@ Status visit_verified_blocks(const std::filesystem::path& path, FILE* file, Bloc
   return visit_stream_blocks(path, verified_file, nullptr, visitor);
 }
 
-Result<std::string> collect_text(const std::filesystem::path& path, size_t max_bytes, absl::FunctionRef<Status(BlockVisitor)> visit_blocks) {
+Result<std::string> collect_text(const std::filesystem::path& path, size_t max_bytes,
+                                 absl::FunctionRef<Status(BlockVisitor)> visit_blocks) {
   std::string text;
   DRIFTLESS_RETURN_IF_ERROR(visit_blocks([&](std::string_view block, uint64_t) -> Status {
     if (text.append(block).size() > max_bytes) {
@@ -142,13 +143,18 @@ Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor
 }
 
 Result<std::string> read_text_file(const std::filesystem::path& path, size_t max_bytes) {
-  return collect_text(path, max_bytes, [&](BlockVisitor visitor) { return visit_file_blocks(path, visitor); });
+  return collect_text(path, max_bytes,
+                      [&](BlockVisitor visitor) { return visit_file_blocks(path, visitor); });
 }
 
-Result<std::string> decode_text_file(const std::filesystem::path& path, std::string_view bytes, size_t max_bytes) {
-  const FilePointer file(fmemopen(const_cast<char*>(bytes.empty() ? "" : bytes.data()), bytes.size(), "rb"), std::fclose);
+Result<std::string> decode_text_file(const std::filesystem::path& path, std::string_view bytes,
+                                     size_t max_bytes) {
+  const FilePointer file(fmemopen(const_cast<char*>(bytes.empty() ? "" : bytes.data()), bytes.size(), "rb"),
+                         std::fclose);
   DRIFTLESS_CHECK(file != nullptr);
-  return collect_text(path, max_bytes, [&](BlockVisitor visitor) { return visit_stream_blocks(path, file.get(), nullptr, visitor); });
+  return collect_text(path, max_bytes, [&](BlockVisitor visitor) {
+    return visit_stream_blocks(path, file.get(), nullptr, visitor);
+  });
 }
 
 }  // namespace driftless

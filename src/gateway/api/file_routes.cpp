@@ -213,13 +213,14 @@ Result<ListRequest> parse_list_request(const ApiRequest& request) {
     body->get_object().emplace("later_walls", nullptr);
   }
   const bool has_details = take_details_member(*body);
-  const bool lists_load = has_members(*body, {"load", "cursor", "later_walls"}) && body->at("load").is_string();
+  const bool lists_load =
+      has_members(*body, {"load", "cursor", "later_walls"}) && body->at("load").is_string();
   if (!lists_load &&
       (!has_members(*body, {"match", "cursor", "later_walls"}) || !is_load_field_match(body->at("match")))) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "the body is {}: expected an object with the string load or the object match, and optionally cursor, later_walls and details",
-        abbreviate_json(*body));
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the body is {}: expected an object with the string load or the object match, and "
+                      "optionally cursor, later_walls and details",
+                      abbreviate_json(*body));
   }
   const json::value& later_walls = body->at("later_walls");
   if (!later_walls.is_null() && later_walls != "check" && later_walls != "only") {
@@ -234,7 +235,8 @@ Result<ListRequest> parse_list_request(const ApiRequest& request) {
   } else {
     filter = body->at("match").get_object();
   }
-  return ListRequest{format_json(filter), std::move(*cursor), !later_walls.is_null(), later_walls == "only", has_details, lists_load};
+  return ListRequest{format_json(filter),   std::move(*cursor), !later_walls.is_null(),
+                     later_walls == "only", has_details,        lists_load};
 }
 
 // A caller cannot tell whether the file of a hidden document is among those that it loads.
@@ -274,7 +276,8 @@ Task<Result<std::string>> serve_file_list(const GatewayContext& context, const A
     co_return R"({"files":[],"next_cursor":null})";
   }
   const bool is_first_page = list->cursor.bucket == 0 && list->cursor.after_id.empty();
-  if (list->lists_load && list->checks_later_walls && is_first_page && has_walls && guard->is_caller_restricted()) {
+  if (list->lists_load && list->checks_later_walls && is_first_page && has_walls &&
+      guard->is_caller_restricted()) {
     const Status status = co_await check_hidden_documents(context, request.caller, list->load_filter);
     if (!status) {
       co_return tl::unexpected(status.error());
@@ -299,15 +302,17 @@ Task<Result<std::string>> serve_file_list(const GatewayContext& context, const A
       }
     }
     const std::optional<LoadCursor>& next = page->next_cursor;
-    return format_files(request, listed_files, list->checks_later_walls, list->has_details).map([&](json::array elements) {
-      json::object reply{{"files", std::move(elements)},
-                       {"next_cursor", next ? json::value(fmt::format("{}:{}", next->bucket, next->after_id))
-                                            : json::value()}};
-      if (list->has_details) {
-        reply["wall_fields"] = format_wall_fields(request.caller);
-      }
-      return format_json(reply);
-    });
+    return format_files(request, listed_files, list->checks_later_walls, list->has_details)
+        .map([&](json::array elements) {
+          json::object reply{
+              {"files", std::move(elements)},
+              {"next_cursor",
+               next ? json::value(fmt::format("{}:{}", next->bucket, next->after_id)) : json::value()}};
+          if (list->has_details) {
+            reply["wall_fields"] = format_wall_fields(request.caller);
+          }
+          return format_json(reply);
+        });
   });
 }
 

@@ -210,13 +210,16 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
                       id_bytes, line.texts.size() - 1, kMaxIdBytes);
   }
   DRIFTLESS_RETURN_IF_ERROR(check_file(line, id));
-  Result<std::string> metadata = build_metadata(line.amendment.keeps_metadata ? select_load_fields(line.metadata) : line.metadata, id, get_base_metadata(line, id));
+  Result<std::string> metadata =
+      build_metadata(line.amendment.keeps_metadata ? select_load_fields(line.metadata) : line.metadata, id,
+                     get_base_metadata(line, id));
   if (!metadata || rules_.wall_guard == nullptr) {
     return metadata;
   }
   DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_new_metadata(format_passage_id({id}), *metadata));
   const Status status = check_replacement(line, id, *metadata);
-  if (!status && rules_.keeps_later_walls && !line.amendment.keeps_metadata && !get_base_metadata(line, id).empty() && is_file_line(line.has_id_list, line.metadata)) {
+  if (!status && rules_.keeps_later_walls && !line.amendment.keeps_metadata &&
+      !get_base_metadata(line, id).empty() && is_file_line(line.has_id_list, line.metadata)) {
     if (Result<std::string> kept_metadata = keep_later_walls(line, id, *metadata)) {
       return kept_metadata;
     }
@@ -234,23 +237,29 @@ Status DocumentDecider::check_hashes(const DocumentLine& line, const std::string
   }
   const bool has_other_metadata =
       expected.metadata_hash &&
-      *expected.metadata_hash != (is_absent ? "" : compute_metadata_hash(document.metadata, rules_.wall_guard));
-  const bool has_other_text = expected.text_hash && (document.is_changed || *expected.text_hash != format_text_hash(document.stored.text_hash()));
+      *expected.metadata_hash !=
+          (is_absent ? "" : compute_metadata_hash(document.metadata, rules_.wall_guard));
+  const bool has_other_text =
+      expected.text_hash &&
+      (document.is_changed || *expected.text_hash != format_text_hash(document.stored.text_hash()));
   if (has_other_metadata || has_other_text) {
-    return make_error(ErrorCode::kConflict,
-                      "{} is outdated: the document was not {}, because its {} has changed since it was listed",
-                      kMetadataHashField, line.texts.empty() ? "deleted" : "written",
-                      has_other_metadata ? "metadata or a wall on its ID" : "text");
+    return make_error(
+        ErrorCode::kConflict,
+        "{} is outdated: the document was not {}, because its {} has changed since it was listed",
+        kMetadataHashField, line.texts.empty() ? "deleted" : "written",
+        has_other_metadata ? "metadata or a wall on its ID" : "text");
   }
   return {};
 }
 
-std::span<const std::string> DocumentDecider::get_base_metadata(const DocumentLine& line, const std::string& id) const {
+std::span<const std::string> DocumentDecider::get_base_metadata(const DocumentLine& line,
+                                                                const std::string& id) const {
   const std::optional<std::string>& base = line.amendment.base_metadata;
   return base ? std::span(&*base, 1) : std::span<const std::string>(documents_.at(id).metadata);
 }
 
-Status DocumentDecider::check_replacement(const DocumentLine& line, const std::string& id, std::string_view metadata) const {
+Status DocumentDecider::check_replacement(const DocumentLine& line, const std::string& id,
+                                          std::string_view metadata) const {
   if (const std::optional<std::string>& base = line.amendment.base_metadata) {
     DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_replacement(format_passage_id({id}), *base, metadata));
   }
@@ -335,8 +344,8 @@ proto::DocumentMutation& DocumentDecider::prepare_mutation(const DocumentLine& l
     mutations_.emplace_back().set_id(id);
   }
   proto::DocumentMutation& mutation = mutations_[*document.mutation_index];
-  const bool is_plain_delete = line.texts.empty() && line.ids.size() == 1 && !line.amendment.has_condition() &&
-                               !rules_.is_caller_restricted();
+  const bool is_plain_delete = line.texts.empty() && line.ids.size() == 1 &&
+                               !line.amendment.has_condition() && !rules_.is_caller_restricted();
   if (!document.is_changed && !is_plain_delete && !rules_.is_cancellation) {
     mutation.set_expected_metadata_digest(document.stored.metadata_digest());
     if (line.amendment.text_hash || compares_text(line, id)) {

@@ -25,11 +25,11 @@ class WallGuard;
 struct DocumentLine {
   uint32_t line_index = 0;  // Under its request ID.
   bool has_id_list = false;
-  std::vector<std::string> ids;                       // See find_target_index().
-  std::optional<size_t> chosen_id_index;              // Replaces find_target_index().
-  std::string metadata;                               // As the line gives it.
-  std::vector<std::string> texts;                     // Of the passages, as stored. Empty for a delete.
-  Status shard_refusal;  // Of an earlier round. The line is then decided only to record it.
+  std::vector<std::string> ids;           // See find_target_index().
+  std::optional<size_t> chosen_id_index;  // Replaces find_target_index().
+  std::string metadata;                   // As the line gives it.
+  std::vector<std::string> texts;         // Of the passages, as stored. Empty for a delete.
+  Status shard_refusal;                   // Of an earlier round. The line is then decided only to record it.
   LineAmendment amendment;
 };
 
@@ -99,7 +99,8 @@ class DocumentDecider {
   [[nodiscard]] Status check_hashes(const DocumentLine& line, const std::string& id) const;
   // Returns the metadata that the line amends.
   std::span<const std::string> get_base_metadata(const DocumentLine& line, const std::string& id) const;
-  [[nodiscard]] Status check_replacement(const DocumentLine& line, const std::string& id, std::string_view metadata) const;
+  [[nodiscard]] Status check_replacement(const DocumentLine& line, const std::string& id,
+                                         std::string_view metadata) const;
   // Returns the line's metadata with the stored value of each wall field that it declares as the last load
   // did. Fails if that leaves a wall which declared_metadata, the result without this, is behind.
   [[nodiscard]] Result<std::string> keep_later_walls(const DocumentLine& line, const std::string& id,

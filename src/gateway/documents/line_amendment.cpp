@@ -23,7 +23,8 @@ Result<LineAmendment> parse_line_amendment(std::string_view text) {
       amendment.base_metadata = std::move(*metadata);
     } else {
       return make_error(ErrorCode::kInvalidArgument,
-                        "{}.{} is {}: expected the strings metadata_hash and text_hash, the object base or the boolean keeps_metadata",
+                        "{}.{} is {}: expected the strings metadata_hash and text_hash, the object base or "
+                        "the boolean keeps_metadata",
                         kAmendmentField, abbreviate_text(name, 80), abbreviate_json(value));
     }
   }

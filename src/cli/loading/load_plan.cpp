@@ -1,0 +1,597 @@
+#include "cli/loading/load_plan.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/hash.h"
+#include "common/json.h"
+#include "schema/passage.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+// A sync needs a confirmation to delete more documents than both of these.
+constexpr size_t kMaxUnconfirmedDeleteCount = 20;
+constexpr size_t kMaxUnconfirmedDeletePercent = 10;
+
+const std::string& get_stored_bytes(const StoredFile& stored) {
+  return stored.get_first_document().record.bytes_digest;
+}
+
+std::string compute_file_key(std::string_view id, std::string_view bytes_digest, uint32_t generation) {
+  return fmt::format("{:016x}", hash_bytes(id, hash_bytes(bytes_digest, generation)));
+}
+
+std::string compute_file_key(const StoredFile& stored) {
+  return compute_file_key(stored.id, get_stored_bytes(stored), stored.get_first_document().record.generation);
+}
+
+MoveLink make_move_link(const StoredFile& origin, const ListedDocument& document) {
+  return {compute_file_key(origin),
+          fmt::format("{:016x}", hash_bytes(document.metadata_hash + document.text_hash))};
+}
+
+bool was_copied_from(const StoredFile& copy, const StoredFile& origin) {
+  return std::ranges::count(copy.get_first_document().record.links, compute_file_key(origin),
+                            &MoveLink::origin_key) != 0;
+}
+
+bool are_from_one_move(const StoredFile& left, const StoredFile& right) {
+  const std::vector<MoveLink>& links = right.get_first_document().record.links;
+  return was_copied_from(left, right) || was_copied_from(right, left) ||
+         std::ranges::any_of(left.get_first_document().record.links, [&](const MoveLink& link) {
+           return std::ranges::count(links, link.origin_key, &MoveLink::origin_key) != 0;
+         });
+}
+
+// Whether copy was copied from document, which belongs to origin and has not changed since.
+bool is_current_copy(const ListedDocument* copy, const StoredFile& origin, const ListedDocument& document) {
+  return copy != nullptr && std::ranges::count(copy->record.links, make_move_link(origin, document)) != 0;
+}
+
+bool have_equal_user_fields(const ListedDocument& left, const ListedDocument& right) {
+  json::object left_fields = parse_metadata(left.metadata);
+  json::object right_fields = parse_metadata(right.metadata);
+  const auto is_subset = [](const json::object& fields, json::object& others) {
+    return std::ranges::all_of(fields, [&](const auto& member) {
+      return !is_user_field(member.key()) || others[member.key()] == member.value();
+    });
+  };
+  return is_subset(left_fields, right_fields) && is_subset(right_fields, left_fields);
+}
+
+// What the plan concludes about one StoredFile.
+struct StoredState {
+  const StoredFile* stored = nullptr;
+  const SourceFile* owner = nullptr;
+  bool is_in_source = false;
+  bool is_vacated = false;     // Its file is gone, or has other bytes.
+  bool is_superseded = false;  // An earlier run has copied it to its new ID, and it has not changed since.
+  std::vector<const SourceFile*> successors;  // The files that have moved from it.
+  bool must_leave = false;                    // Another contract needs its ID.
+  bool must_stay = false;
+
+  bool has_moved() const { return is_superseded || !successors.empty(); }
+};
+
+struct FileState {
+  const SourceFile* file = nullptr;
+  StoredState* occupant = nullptr;  // What has its ID.
+  bool has_stayed = false;          // The occupant is its own, and has its bytes.
+  std::vector<StoredState*> origins;
+  BySuffix<Predecessor> predecessors;
+  std::string refusal;
+  bool is_deferred = false;
+};
+
+class LoadPlanner {
+ public:
+  LoadPlanner(std::span<const SourceFile> files, const StoredFiles& stored_files, const LoadRules& rules)
+      : rules_(rules) {
+    for (const auto& [id, stored] : stored_files) {
+      states_[id] = {.stored = &stored, .is_in_source = stored.is_in_source};
+      if (stored.has_later_wall() && !get_stored_bytes(stored).empty()) {
+        walled_files_[get_stored_bytes(stored)].push_back(&stored);
+      }
+      for (const MoveLink& link : stored.get_first_document().record.links) {
+        copies_[link.origin_key].push_back(&stored);
+      }
+    }
+    for (const SourceFile& file : files) {
+      add_file(file);
+    }
+  }
+
+  Result<LoadPlan> plan_steps() && {
+    find_vacated_files();
+    for (FileState& state : files_) {
+      state.has_stayed ? find_unfinished_move(state) : find_origins(state);
+    }
+    std::ranges::for_each(files_, std::bind_front(&LoadPlanner::check_occupant, this));
+    DRIFTLESS_RETURN_IF_ERROR(check_later_walls());
+    plan_.may_delete = rules_.is_sync && unidentified_file_ == nullptr;
+    std::ranges::for_each(files_, std::bind_front(&LoadPlanner::plan_file, this));
+    if (rules_.is_sync) {
+      plan_deletes();
+    }
+    return std::move(plan_);
+  }
+
+ private:
+  void add_file(const SourceFile& file) {
+    const auto found = states_.find(file.id);
+    StoredState* occupant = found == states_.end() ? nullptr : &found->second;
+    const bool is_owner = occupant != nullptr && file.ownership == Ownership::kOwner;
+    if (is_owner) {
+      occupant->owner = &file;
+      occupant->is_in_source |= rules_.is_sync && !file.is_skipped && !file.load_id.empty();
+    }
+    if (file.is_skipped) {
+      return;
+    }
+    files_.push_back({.file = &file,
+                      .occupant = occupant,
+                      .has_stayed = is_owner && !file.bytes_digest.empty() &&
+                                    file.bytes_digest == get_stored_bytes(*occupant->stored)});
+    if (rules_.is_sync && file.bytes_digest.empty() && !is_owner && unidentified_file_ == nullptr) {
+      unidentified_file_ = &file;
+    }
+    declared_metadata_.insert(file.converted_metadata);
+  }
+
+  void find_vacated_files() {
+    for (auto& [id, state] : states_) {
+      const StoredFile& stored = *state.stored;
+      const std::string& bytes_digest = get_stored_bytes(stored);
+      state.is_vacated =
+          state.is_in_source &&
+          (state.owner == nullptr ? !stored.has_unlisted_file
+                                  : !state.owner->bytes_digest.empty() && !bytes_digest.empty() &&
+                                        state.owner->bytes_digest != bytes_digest);
+      if (!state.is_vacated || bytes_digest.empty()) {
+        continue;
+      }
+      const auto has_all_documents = [&](const StoredFile* copy) {
+        return std::ranges::all_of(stored.documents, [&](const auto& entry) {
+          return is_current_copy(copy->find_document(entry.first), stored, entry.second);
+        });
+      };
+      const std::string& key = *vacated_keys_.insert(compute_file_key(stored)).first;
+      state.is_superseded = rules_.is_sync && std::ranges::any_of(list_copies(key), has_all_documents);
+      if (!state.is_superseded) {
+        vacated_files_[bytes_digest].push_back(&state);
+      }
+    }
+  }
+
+  std::span<const StoredFile* const> list_copies(const std::string& origin_key) const {
+    const auto found = copies_.find(origin_key);
+    return found == copies_.end() ? std::span<const StoredFile* const>() : found->second;
+  }
+
+  std::vector<MoveLink> list_move_links(const StoredFile& origin, const ListedDocument& document) const {
+    std::vector links{make_move_link(origin, document)};
+    std::ranges::copy_if(document.record.links, std::back_inserter(links),
+                         [&](const MoveLink& link) { return vacated_keys_.contains(link.origin_key); });
+    return links;
+  }
+
+  std::vector<StoredState*> list_vacated_files(const SourceFile& file) const {
+    const auto found = vacated_files_.find(file.bytes_digest);
+    return found == vacated_files_.end() ? std::vector<StoredState*>() : found->second;
+  }
+
+  // The file has stayed. An earlier run may have copied its documents from an ID that it has not deleted, or
+  // to one from which the file has returned.
+  void find_unfinished_move(FileState& state) {
+    const StoredFile& own = *state.occupant->stored;
+    for (StoredState* other :
+         rules_.is_sync ? list_vacated_files(*state.file) : std::vector<StoredState*>()) {
+      if (was_copied_from(own, *other->stored) || was_copied_from(*other->stored, own)) {
+        state.origins.push_back(other);
+        other->successors.push_back(state.file);
+      }
+    }
+    bool is_ambiguous = false;
+    for (const StoredState* origin : state.origins) {
+      const StoredFile& linked = *origin->stored;
+      for (const auto& [suffix, document] : linked.documents) {
+        const ListedDocument* own_document = own.find_document(suffix);
+        Predecessor& chosen = state.predecessors.try_emplace(suffix, Predecessor{own_document}).first->second;
+        std::ranges::copy(list_move_links(linked, document), std::back_inserter(chosen.links));
+        if (own_document != nullptr) {
+          chosen.versions.push_back(own_document);
+        }
+        if (!is_current_copy(own_document, linked, document)) {
+          chosen.versions.push_back(&document);
+        }
+        // The copy of an unchanged document is at least as new as that document.
+        const bool is_own_newer =
+            own_document != nullptr &&
+            (was_copied_from(own, linked)
+                 ? is_current_copy(own_document, linked, document)
+                 : !is_current_copy(&document, own, *own_document) &&
+                       repeats_later_wall(own_document->metadata, document, rules_.wall_fields));
+        if (is_own_newer) {
+          continue;
+        }
+        if (chosen.document == own_document ||
+            !repeats_later_wall(chosen.document->metadata, document, rules_.wall_fields)) {
+          is_ambiguous |= chosen.document != own_document &&
+                          !repeats_later_wall(document.metadata, *chosen.document, rules_.wall_fields);
+          chosen.document = &document;
+        }
+      }
+    }
+    if (is_ambiguous) {
+      refuse_ambiguous_move(state);
+    }
+  }
+
+  // The file is new at its ID, or has other bytes than its document.
+  void find_origins(FileState& state) {
+    const SourceFile& file = *state.file;
+    std::vector<StoredState*> origins = list_vacated_files(file);
+    if (origins.empty() || file.ownership == Ownership::kContested) {
+      return;
+    }
+    const auto has_other_declarations = [&](const StoredState* origin) {
+      const auto is_declared_alike = [&](const StoredFile* stored) {
+        return file.has_declarations_of(stored->get_first_document());
+      };
+      return !is_declared_alike(origin->stored) &&
+             std::ranges::none_of(list_copies(compute_file_key(*origin->stored)), is_declared_alike);
+    };
+    if (!std::ranges::all_of(origins, has_other_declarations)) {
+      origins.erase(std::remove_if(origins.begin(), origins.end(), has_other_declarations), origins.end());
+    }
+    // Equal files are linked to different origins.
+    std::ranges::rotate(origins, origins.begin() + origins.front()->successors.size() % origins.size());
+    for (StoredState* origin : origins) {
+      origin->successors.push_back(&file);
+    }
+    if (!rules_.is_sync) {
+      return;
+    }
+    state.origins = std::move(origins);
+    plan_.moved_files.insert(&file);
+    if (!merge_origins(state)) {
+      state.predecessors.clear();
+      if (!rules_.may_remove_walls) {
+        refuse_ambiguous_move(state);
+      }
+    }
+  }
+
+  // Sets the predecessors. Returns false if the origins differ in their metadata.
+  bool merge_origins(FileState& state) const {
+    BySuffix<const StoredFile*> chosen_files;
+    for (const StoredState* origin : state.origins) {
+      for (const auto& [suffix, document] : origin->stored->documents) {
+        const StoredFile*& chosen = chosen_files.try_emplace(suffix, origin->stored).first->second;
+        const ListedDocument& chosen_document = *chosen->find_document(suffix);
+        // A document that has changed since it was copied is newer than its copy.
+        if (was_copied_from(*chosen, *origin->stored) &&
+            repeats_later_wall(document.metadata, chosen_document, rules_.wall_fields)) {
+          chosen = origin->stored;
+        } else if (chosen != origin->stored &&
+                   !(was_copied_from(*origin->stored, *chosen) &&
+                     repeats_later_wall(chosen_document.metadata, document, rules_.wall_fields))) {
+          if (!have_equal_user_fields(chosen_document, document) ||
+              (chosen_document.has_wall_on_id && document.has_wall_on_id)) {
+            return false;
+          }
+          chosen = document.has_wall_on_id ? origin->stored : chosen;
+        }
+        if (document.has_mixed_metadata) {
+          return false;
+        }
+      }
+    }
+    for (const auto& [suffix, stored] : chosen_files) {
+      const ListedDocument* document = stored->find_document(suffix);
+      Predecessor& predecessor = state.predecessors[suffix] = {document, list_move_links(*stored, *document)};
+      for (const StoredState* origin : state.origins) {
+        const ListedDocument* other = origin->stored->find_document(suffix);
+        if (origin->stored != stored && other != nullptr && are_from_one_move(*origin->stored, *stored)) {
+          predecessor.links.push_back(make_move_link(*origin->stored, *other));
+          predecessor.versions.push_back(other);
+        }
+      }
+    }
+    return true;
+  }
+
+  static void refuse_ambiguous_move(FileState& state) {
+    constexpr size_t kMaxNamedIdCount = 3;
+    std::set<std::string_view> ids;
+    for (const StoredState* origin :
+         std::span(state.origins).first(std::min(state.origins.size(), kMaxNamedIdCount))) {
+      ids.insert(origin->stored->id);
+    }
+    state.refusal = fmt::format(
+        "the file has moved from {}, whose passages differ in their metadata: make that equal with an "
+        "update, "
+        "or pass --allow-wall-removal to store only the declared metadata",
+        fmt::join(ids, " or "));
+  }
+
+  // Decides whether the file amends what has its ID, waits until that has left, or is refused.
+  void check_occupant(FileState& state) {
+    StoredState* occupant = state.occupant;
+    if (state.file->ownership == Ownership::kContested) {
+      state.refusal = fmt::format(
+          "the document \"{}\" belongs to another file of this load: give this one another ID, such as its "
+          "path "
+          "from the parent directory",
+          state.file->id);
+    }
+    if (occupant == nullptr || !occupant->is_vacated || !rules_.is_sync ||
+        state.file->ownership == Ownership::kContested) {
+      return;
+    }
+    const bool is_edit = occupant->owner == state.file && state.origins.empty();
+    const bool has_later_wall = occupant->stored->has_later_wall();
+    if (is_edit && !occupant->has_moved() && (unidentified_file_ == nullptr || !has_later_wall)) {
+      return;
+    }
+    if (is_edit && occupant->has_moved() && has_later_wall) {
+      state.refusal = fmt::format(
+          "the document \"{0}\" has a later wall, and its bytes are now in another file. If this file is its "
+          "new "
+          "version, load it by itself with the wall's value. If it is another contract, run delete --filter "
+          "document={0} once the other file is stored",
+          state.file->id);
+    } else if (unidentified_file_ != nullptr) {
+      state.refusal =
+          fmt::format("not loaded, because its document may have moved to {}, which cannot be read",
+                      unidentified_file_->path);
+    }
+    state.is_deferred = state.refusal.empty();
+    occupant->must_leave |= state.is_deferred;
+    occupant->must_stay |= !state.is_deferred;
+    if (state.is_deferred) {
+      deferred_files_.insert(state.file);
+    }
+  }
+
+  // Whether a wall field has a value that only a partial load has declared.
+  bool has_undeclared_wall(const ListedDocument& document) {
+    if (!rules_.is_sync || rules_.may_remove_walls || !document.record.is_partial ||
+        (rules_.wall_fields && rules_.wall_fields->empty())) {
+      return false;
+    }
+    json::object fields = parse_metadata(select_wall_values(document.metadata, rules_.wall_fields));
+    return std::ranges::none_of(declared_metadata_, [&](const std::string& metadata) {
+      json::object declared = parse_metadata(metadata);
+      return std::ranges::all_of(fields, [&](const auto& member) {
+        return !is_user_field(member.key()) || declared[member.key()] == member.value();
+      });
+    });
+  }
+
+  bool has_lost_file(const StoredState& state, const std::string& suffix, const ListedDocument& document) {
+    if (!state.is_in_source || (state.has_moved() && rules_.is_sync)) {
+      return false;
+    }
+    if (state.is_vacated &&
+        (state.owner == nullptr || state.has_moved() || vacated_files_.contains(state.owner->bytes_digest))) {
+      return document.has_later_wall || has_undeclared_wall(document);
+    }
+    // An e-mail with other bytes may have the attachment under another name, which gets only the e-mail's
+    // wall.
+    const ListedDocument* mail = state.stored->find_document("");
+    return !suffix.empty() && state.owner != nullptr && !state.owner->bytes_digest.empty() &&
+           state.owner->bytes_digest != document.record.bytes_digest && document.has_later_wall &&
+           (mail == nullptr || !repeats_later_wall(mail->metadata, document, rules_.wall_fields));
+  }
+
+  Status check_later_walls() {
+    constexpr size_t kMaxNamedIdCount = 10;
+    std::vector<std::string> lost_ids;
+    for (const auto& [id, state] : states_) {
+      for (const auto& [suffix, document] : state.stored->documents) {
+        if (has_lost_file(state, suffix, document)) {
+          lost_ids.push_back(document.id + (document.has_wall_on_id ? " (a wall names this ID)" : ""));
+        }
+      }
+    }
+    if (lost_ids.empty()) {
+      return {};
+    }
+    const size_t named_count = std::min(lost_ids.size(), kMaxNamedIdCount);
+    return make_error(ErrorCode::kConflict,
+                      "nothing was loaded or deleted, because a renamed file would leave its wall: the file "
+                      "of {}{} is gone, and "
+                      "no load has declared that wall. Restore the file{}. If it was renamed and edited, "
+                      "load the new file by "
+                      "itself with the wall's value. Then, or if it is gone for good, run delete --filter "
+                      "document=ID, or pass "
+                      "--allow-wall-removal",
+                      fmt::join(std::span(lost_ids).first(named_count), ", "),
+                      lost_ids.size() == named_count
+                          ? ""
+                          : fmt::format(" and {} more documents", lost_ids.size() - named_count),
+                      rules_.is_sync ? "" : ", or pass --sync if it has only moved");
+  }
+
+  bool is_file_current(const FileState& state) const {
+    if (!state.has_stayed || !state.origins.empty()) {
+      return false;
+    }
+    const BySuffix<ListedDocument>& documents = state.occupant->stored->documents;
+    return documents.contains("") && std::ranges::all_of(documents, [&](const auto& entry) {
+             return is_document_current(entry.second, *state.file, documents.size(), rules_);
+           });
+  }
+
+  // Returns the first one with which no document is linked to the new one.
+  uint32_t choose_generation(const std::string& id, const SourceFile& file, uint32_t generation) const {
+    while (!list_copies(compute_file_key(id, file.bytes_digest, generation)).empty()) {
+      ++generation;
+    }
+    return generation;
+  }
+
+  void plan_file(FileState& state) {
+    const SourceFile& file = *state.file;
+    if (!state.refusal.empty()) {
+      plan_.refusals.push_back({&file, std::move(state.refusal)});
+      return;
+    }
+    if (state.is_deferred) {
+      plan_.deferred_files.push_back(&file);
+      plan_temporary_move(state);
+      return;
+    }
+    if (is_file_current(state)) {
+      plan_.unchanged_count += state.occupant->stored->documents.size();
+      return;
+    }
+    FileWrite write{.file = &file,
+                    .id = file.id,
+                    .replaced = state.occupant == nullptr ? nullptr : state.occupant->stored,
+                    .predecessors = std::move(state.predecessors)};
+    if (write.replaced != nullptr && (state.has_stayed || state.origins.empty())) {
+      for (const auto& [suffix, document] : write.replaced->documents) {
+        write.predecessors.try_emplace(suffix, Predecessor{&document, document.record.links});
+      }
+    }
+    // The new generation of a file that has returned also outdates a delete that another run has planned.
+    write.generation = write.replaced == nullptr ? 0 : write.replaced->get_first_document().record.generation;
+    if (!state.has_stayed || std::ranges::any_of(state.origins, [&](const StoredState* origin) {
+          return !was_copied_from(*write.replaced, *origin->stored);
+        })) {
+      write.generation = choose_generation(file.id, file, write.generation);
+    }
+    if (const auto copies = walled_files_.find(file.bytes_digest);
+        copies != walled_files_.end() && !state.has_stayed && state.origins.empty()) {
+      std::ranges::remove_copy(copies->second, std::back_inserter(write.walled_copies), write.replaced);
+    }
+    written_files_.insert(&file);
+    plan_.writes.push_back(std::move(write));
+  }
+
+  // Files that have swapped their names, or a long chain of renumbered ones, wait for each other. Their
+  // documents first move to IDs that no file has.
+  void plan_temporary_move(FileState& state) {
+    const auto is_deferred = [&](const SourceFile* file) { return deferred_files_.contains(file); };
+    const auto has_wall_on_id = [](const auto& entry) { return entry.second.document->has_wall_on_id; };
+    if (state.predecessors.empty() || std::ranges::none_of(state.origins, &StoredState::must_leave) ||
+        std::ranges::none_of(state.occupant->successors, is_deferred) ||
+        std::ranges::any_of(state.predecessors, has_wall_on_id)) {
+      return;
+    }
+    // Each run chooses the same ID until the move is complete.
+    const std::string id = fmt::format(
+        "moving-{:016x}",
+        hash_bytes(state.file->id, hash_bytes(state.predecessors.begin()->second.links.front().origin_key)));
+    const auto found = states_.find(id);
+    if (found != states_.end()) {
+      found->second.must_stay = true;
+    }
+    written_files_.insert(state.file);
+    plan_.writes.push_back({.file = state.file,
+                            .id = id,
+                            .is_temporary = true,
+                            .replaced = found == states_.end() ? nullptr : found->second.stored,
+                            .predecessors = std::move(state.predecessors),
+                            .generation = choose_generation(id, *state.file, 0)});
+  }
+
+  void plan_deletes() {
+    std::map<std::string, std::vector<const StoredFile*>> absent_files;  // By their empty directory, or "".
+    std::set<std::string> moved_directories;
+    size_t source_count = 0;
+    size_t absent_count = 0;
+    size_t moved_count = 0;
+    const auto is_written = [&](const SourceFile* file) { return written_files_.contains(file); };
+    for (const auto& [id, state] : states_) {
+      const size_t document_count = state.stored->documents.size();
+      source_count += state.is_in_source ? document_count : 0;
+      if (!state.is_vacated || state.must_stay || (state.owner != nullptr && !state.must_leave)) {
+        continue;
+      }
+      if (!state.has_moved() && !state.must_leave) {
+        absent_files[state.stored->empty_directory].push_back(state.stored);
+        absent_count += document_count;
+        continue;
+      }
+      moved_directories.insert(state.stored->empty_directory);
+      moved_count += document_count;
+      if (plan_.may_delete && std::ranges::all_of(state.successors, is_written)) {
+        plan_.deletes.push_back({state.stored, state.successors});
+      }
+    }
+    if (!plan_.may_delete) {
+      if (absent_count + moved_count != 0) {
+        plan_.withheld_delete_reasons.push_back(fmt::format(
+            "{} documents were not deleted, because one may have moved to {}: make that file readable, or "
+            "remove it from the source",
+            absent_count + moved_count, unidentified_file_->path));
+      }
+      return;
+    }
+    if (!rules_.confirms_deletes && absent_count > kMaxUnconfirmedDeleteCount &&
+        absent_count * 100 > source_count * kMaxUnconfirmedDeletePercent) {
+      plan_.withheld_delete_reasons.push_back(fmt::format(
+          "{} of the source's {} documents have no file, such as {}, and were not deleted: if the source is "
+          "complete, pass --confirm",
+          absent_count, source_count, absent_files.begin()->second.front()->id));
+      return;
+    }
+    for (const auto& [directory, stored_files] : absent_files) {
+      if (rules_.confirms_deletes || directory.empty() || moved_directories.contains(directory)) {
+        for (const StoredFile* stored : stored_files) {
+          plan_.deletes.push_back({stored});
+        }
+      } else {
+        plan_.withheld_delete_reasons.push_back(
+            fmt::format("the directory {} exists but has no file of the source, so the documents of its {} "
+                        "files were not "
+                        "deleted: if they are gone for good, remove the directory or pass --confirm",
+                        directory, stored_files.size()));
+      }
+    }
+  }
+
+  const LoadRules& rules_;
+  std::map<std::string, StoredState> states_;  // By ID.
+  std::vector<FileState> files_;               // Without the skipped ones.
+  // Both by the digest of their bytes. The first omits the superseded ones.
+  absl::flat_hash_map<std::string, std::vector<StoredState*>> vacated_files_;
+  absl::flat_hash_map<std::string, std::vector<const StoredFile*>> walled_files_;
+  absl::flat_hash_map<std::string, std::vector<const StoredFile*>> copies_;  // By MoveLink::origin_key.
+  absl::flat_hash_set<std::string> vacated_keys_;
+  absl::flat_hash_set<std::string> declared_metadata_;
+  absl::flat_hash_set<const SourceFile*> deferred_files_;
+  absl::flat_hash_set<const SourceFile*> written_files_;
+  // A new file that cannot be read. Any vacated document may have moved there.
+  const SourceFile* unidentified_file_ = nullptr;
+  LoadPlan plan_;
+};
+
+}  // namespace
+
+Result<LoadPlan> plan_load(std::span<const SourceFile> files, const StoredFiles& stored_files,
+                           const LoadRules& rules) {
+  return LoadPlanner(files, stored_files, rules).plan_steps();
+}
+
+bool is_document_current(const ListedDocument& document, const SourceFile& file, size_t document_count,
+                         const LoadRules& rules) {
+  const LoadRecord& record = document.record;
+  // The gateway keeps no metadata in which the passages differ, so a new reader cannot replace them.
+  return rules.is_sync && record.bytes_digest == file.bytes_digest && file.has_declarations_of(document) &&
+         record.document_count == document_count &&
+         (file.load_id.empty() || document.load_id == file.load_id) &&
+         (record.reader_version >= rules.reader_version || document.has_mixed_metadata);
+}
+
+}  // namespace driftless

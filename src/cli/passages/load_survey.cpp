@@ -1,0 +1,302 @@
+#include "cli/passages/load_survey.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <filesystem>
+#include <future>
+
+#include "cli/passages/document_ids.h"
+#include "common/concurrency/parallel.h"
+#include "schema/document_source.h"
+
+namespace driftless {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kFilesPerSurveyTask = 8;
+constexpr size_t kFilesPerLookup = 500;
+
+std::vector<FileNames> list_input_names(const InputFiles& inputs) {
+  std::vector<FileNames> all_names(inputs.files.size() + inputs.skipped_files.size());
+  run_in_parallel(all_names.size(), kFilesPerSurveyTask, [&](size_t first_index, size_t count) {
+    for (size_t index = first_index; index < first_index + count; ++index) {
+      const bool is_skipped = index >= inputs.files.size();
+      const InputFile& input =
+          is_skipped ? inputs.skipped_files[index - inputs.files.size()] : inputs.files[index];
+      if (!input.is_json_lines) {
+        all_names[index] = list_file_names(input, is_skipped);
+      }
+    }
+  });
+  std::vector<FileNames> names;
+  absl::flat_hash_map<std::string, size_t> indexes;  // By the declared ID or the absolute path.
+  for (FileNames& file : all_names) {
+    if (file.input == nullptr) {
+      continue;
+    }
+    const std::string key = file.input->id.empty() ? get_absolute_path(file.input->path) : file.input->id;
+    if (const auto [entry, is_new] = indexes.emplace(key, names.size()); is_new) {
+      names.push_back(std::move(file));
+    } else if (!file.is_skipped && !file.input->load_id.empty()) {  // The last source takes the document.
+      names[entry->second].input = file.input;
+    }
+  }
+  return names;
+}
+
+// Returns the path of the file from which stored was loaded, or else the one that its ID has from the current
+// directory. An ID is a path from some directory, which is likely to be that or one above source_path.
+fs::path locate_stored_file(const StoredFile& stored, const std::string& source_path) {
+  std::error_code error;
+  for (fs::path directory = fs::absolute(source_path, error); directory.has_relative_path();) {
+    directory = directory.parent_path();
+    if (compute_file_source(directory / stored.id) == stored.get_first_document().source) {
+      return locate_entry(directory / stored.id);
+    }
+  }
+  return locate_entry(stored.id);
+}
+
+// Looks in the file system for the files of the source's documents that no listed file owns.
+void inspect_unowned_files(const InputFiles& inputs, LoadSurvey& survey) {
+  absl::flat_hash_set<std::string> owned_ids;
+  for (const SourceFile& file : survey.files) {
+    if (file.ownership == Ownership::kOwner) {
+      owned_ids.insert(file.id);
+    }
+  }
+  // The directories that have a file of the load below them, or are outside the source.
+  absl::flat_hash_set<std::string> used_directories;
+  const auto is_empty_directory = [&](const fs::path& directory) {
+    if (used_directories.empty()) {
+      absl::flat_hash_set<std::string> parents;
+      for (const InputFile& file : inputs.files) {
+        const fs::path parent = fs::path(file.path).parent_path();
+        for (fs::path path = parents.insert(parent).second ? locate_entry(file.path) : "";
+             path.has_relative_path() && used_directories.insert(path = path.parent_path()).second;) {
+        }
+      }
+    }
+    return !used_directories.contains(directory.native()) &&
+           std::ranges::any_of(inputs.directories, [&](const std::string& root) {
+             return directory.native().starts_with(locate_entry(fs::path(root) / "").native());
+           });
+  };
+  for (auto& [id, stored] : survey.stored_files) {
+    if (!stored.is_in_source || owned_ids.contains(id)) {
+      continue;
+    }
+    // Only a sync has to name all files of its source. A declared ID does not say where its file is.
+    if (stored.get_first_document().record.has_declared_id) {
+      stored.has_unlisted_file |= !survey.rules.is_sync;
+      continue;
+    }
+    std::error_code error;
+    fs::path path = locate_stored_file(stored, survey.files.front().path);
+    if (!survey.rules.is_sync) {
+      stored.has_unlisted_file |= fs::exists(path, error);
+      continue;
+    }
+    do {
+      path = path.parent_path();
+    } while (!fs::is_directory(path, error) && path.has_relative_path());
+    stored.empty_directory = is_empty_directory(path) ? path.native() : "";
+  }
+}
+
+Status list_sources(StoredFileReader& stored, std::span<const FileNames> names,
+                    const FileLoadOptions& options) {
+  std::set<std::string> load_ids;
+  for (const FileNames& file : names) {
+    load_ids.insert(file.input->load_id);
+    load_ids.insert(file.input->former_load_id);
+  }
+  load_ids.erase("");
+  for (const std::string& load_id : load_ids) {
+    if (options.is_sync || !options.may_remove_walls) {
+      DRIFTLESS_RETURN_IF_ERROR(stored.list_source(load_id, /*lists_only_later_walls=*/!options.is_sync));
+    }
+  }
+  return {};
+}
+
+// Looks up the files that the listings have not matched, and matches all again.
+Status find_unmatched_files(StoredFileReader& stored, LoadSurvey& survey) {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < survey.files.size(); ++index) {
+    const SourceFile& file = survey.files[index];
+    if (!file.is_skipped && (file.ownership != Ownership::kOwner || !survey.rules.is_sync ||
+                             !stored.get_files().at(file.id).documents.contains(""))) {
+      indexes.push_back(index);
+    }
+  }
+  for (std::span rest(indexes); !rest.empty();) {
+    const std::span group = rest.first(std::min(rest.size(), kFilesPerLookup));
+    rest = rest.subspan(group.size());
+    std::vector<FileQuery> queries;
+    std::vector<size_t> file_indexes;  // By query.
+    for (const size_t index : group) {
+      std::ranges::move(list_file_queries(survey.names[index]), std::back_inserter(queries));
+      file_indexes.resize(queries.size(), index);
+    }
+    const Result<std::vector<bool>> are_hidden = stored.find_documents(queries);
+    DRIFTLESS_RETURN_IF_ERROR(are_hidden);
+    for (size_t index = 0; index < queries.size(); ++index) {
+      if ((*are_hidden)[index]) {
+        survey.hidden_indexes.insert(file_indexes[index]);
+      }
+    }
+  }
+  if (!indexes.empty()) {
+    survey.files = match_files(survey.names, stored.get_files());
+  }
+  std::erase_if(survey.hidden_indexes,
+                [&](size_t index) { return survey.files[index].ownership == Ownership::kOwner; });
+  return {};
+}
+
+// Adds the attachments of the e-mails that no listing of a whole source has returned, and the documents
+// behind a later wall that have the bytes of a changed file.
+Status list_related_documents(StoredFileReader& stored, const LoadSurvey& survey) {
+  std::vector<std::string> mail_sources;
+  std::vector<std::string> bytes_digests;
+  std::vector<std::string> former_digests;
+  for (const SourceFile& file : survey.files) {
+    const StoredFile* own = file.ownership == Ownership::kNone ? nullptr : &stored.get_files().at(file.id);
+    const ListedDocument* document = own == nullptr ? nullptr : &own->get_first_document();
+    if (!file.is_skipped && document != nullptr && document->record.document_count > own->documents.size() &&
+        !(survey.rules.is_sync && own->is_in_source) && !document->source.empty()) {
+      mail_sources.push_back(document->source);
+    }
+    if (!file.bytes_digest.empty() &&
+        (document == nullptr || document->record.bytes_digest != file.bytes_digest)) {
+      bytes_digests.push_back(file.bytes_digest);
+      former_digests.push_back(format_record_digest({.bytes_digest = file.bytes_digest,
+                                                     .declarations_digest = file.declarations_digest,
+                                                     .has_declared_id = file.has_declared_id,
+                                                     .declared_fields = file.declared_fields,
+                                                     .document_count = 1}));
+    }
+  }
+  DRIFTLESS_RETURN_IF_ERROR(
+      stored.list_matches(kSourceField, mail_sources, /*lists_only_later_walls=*/false));
+  if (survey.rules.may_remove_walls || (stored.get_wall_fields() && stored.get_wall_fields()->empty())) {
+    return {};
+  }
+  // Release 0.3.0 stored no kContentField, so only its whole digest finds a document.
+  DRIFTLESS_RETURN_IF_ERROR(
+      stored.list_matches(kDigestField, former_digests, /*lists_only_later_walls=*/true));
+  return stored.list_matches(kContentField, bytes_digests, /*lists_only_later_walls=*/true);
+}
+
+std::vector<std::string> compute_digests(std::span<const FileNames> names, SourceFileReader& reader) {
+  std::vector<std::string> digests(names.size());
+  run_in_parallel(names.size(), kFilesPerSurveyTask, [&](size_t first_index, size_t count) {
+    for (size_t index = first_index; index < first_index + count; ++index) {
+      digests[index] = names[index].is_skipped ? "" : reader.compute_digest(names[index].input->path);
+    }
+  });
+  return digests;
+}
+
+// No document has the bytes of a file that is too large to load.
+std::string compute_read_digest(const Result<std::string>& bytes) {
+  return bytes ? compute_bytes_digest(*bytes) : bytes.error().code == ErrorCode::kTooLarge ? "too-large" : "";
+}
+
+}  // namespace
+
+Result<std::string> SourceFileReader::read_bytes(const std::string& path) {
+  std::error_code error;
+  if (!fs::is_other(path, error)) {
+    return read_document_bytes(path);
+  }
+  if (const std::lock_guard lock(mutex_); pipe_bytes_.contains(path)) {
+    return pipe_bytes_.at(path);
+  }
+  return read_document_bytes(path).map([&](const std::string& bytes) {
+    const std::lock_guard lock(mutex_);
+    return pipe_bytes_[path] = bytes;
+  });
+}
+
+std::string SourceFileReader::compute_digest(const std::string& path) {
+  return compute_read_digest(read_bytes(path));
+}
+
+Result<FileContents> SourceFileReader::read_contents(const SourceFile& file) {
+  const Result<std::string> bytes = read_bytes(file.path);
+  if (compute_read_digest(bytes) != file.bytes_digest) {
+    return make_error(ErrorCode::kPreconditionFailed, "{}: the file has changed during the load", file.path);
+  }
+  return bytes.and_then(
+      [&](const std::string& content) { return convert_document_bytes(file.path, content); });
+}
+
+Result<LoadSurvey> survey_load(GatewayClient& client, const HttpHeaders& headers,
+                               const FileLoadOptions& options, const InputFiles& inputs,
+                               const std::set<std::string>& extra_ids, SourceFileReader& reader) {
+  LoadSurvey survey{.names = list_input_names(inputs),
+                    .rules = {.is_sync = options.is_sync,
+                              .may_remove_walls = options.may_remove_walls,
+                              .confirms_deletes = options.confirms_deletes,
+                              .reader_version = kReaderVersion}};
+  StoredFileReader stored(client, headers, options.may_remove_walls);
+  DRIFTLESS_RETURN_IF_ERROR(list_sources(stored, survey.names, options));
+  // The files are read after the listing, so that no listed document is newer than the bytes of its file.
+  std::future<std::vector<std::string>> pending_digests = std::async(
+      std::launch::async, compute_digests, std::span<const FileNames>(survey.names), std::ref(reader));
+  if (!extra_ids.empty()) {
+    std::vector<FileQuery> queries;
+    queries.reserve(extra_ids.size());
+    for (const std::string& id : extra_ids) {
+      queries.push_back({"", {id}});
+    }
+    DRIFTLESS_RETURN_IF_ERROR(stored.find_documents(queries));
+  }
+  survey.files = match_files(survey.names, stored.get_files());
+  DRIFTLESS_RETURN_IF_ERROR(find_unmatched_files(stored, survey));
+  std::vector<std::string> digests = pending_digests.get();
+  run_in_parallel(survey.files.size(), kFilesPerSurveyTask, [&](size_t first_index, size_t count) {
+    for (size_t index = first_index; index < first_index + count; ++index) {
+      survey.files[index].bytes_digest = std::move(digests[index]);
+      survey.files[index].declare_metadata(survey.names[index].input->metadata, options.date_order);
+    }
+  });
+  DRIFTLESS_RETURN_IF_ERROR(list_related_documents(stored, survey));
+  survey.stored_files = std::move(stored.get_files());
+  survey.rules.wall_fields = stored.get_wall_fields();
+  inspect_unowned_files(inputs, survey);
+  return survey;
+}
+
+std::set<std::string> find_returned_files(const LoadSurvey& survey, const LoadPlan& plan,
+                                          const InputFiles& current_inputs, SourceFileReader& reader) {
+  StoredFiles deleted_files;
+  for (const FileDelete& step : plan.deletes) {
+    deleted_files.emplace(step.stored->id, *step.stored);
+  }
+  absl::flat_hash_map<std::pair<std::string, std::string>, const SourceFile*>
+      surveyed_files;  // By path and declared ID.
+  for (const SourceFile& file : survey.files) {
+    surveyed_files.emplace(std::pair(file.path, survey.names[survey.get_index(file)].input->id), &file);
+  }
+  std::set<std::string> ids;
+  const std::vector<FileNames> names = list_input_names(current_inputs);
+  for (const SourceFile& file : match_files(names, deleted_files)) {
+    if (file.ownership != Ownership::kOwner) {
+      continue;
+    }
+    const auto surveyed = surveyed_files.find(std::pair(file.path, file.has_declared_id ? file.id : ""));
+    if (surveyed == surveyed_files.end() ||
+        (!file.is_skipped && surveyed->second->id == file.id &&
+         reader.compute_digest(file.path) != surveyed->second->bytes_digest)) {
+      ids.insert(file.id);
+    }
+  }
+  return ids;
+}
+
+}  // namespace driftless
