@@ -1,55 +1,102 @@
-"""The gateway learns at once that the Python client has given up a request."""
+"""An interrupted write is cancelled before the next one that overlaps it, wherever the interruption arrives."""
 
-import contextlib
-import signal
-import socket
-import subprocess
-import sys
+import asyncio
+import uuid
 
 import pytest
-from support.binary import REPOSITORY
+from driftless import AsyncClient, Client, Deletion
+from driftless.aiohttp_gateway import AiohttpGateway
+from driftless.blocking_gateway import BlockingGateway
+from driftless.gateway import Attempt
 
-# Each process waits for the end of its standard input.
-PROGRAM = """
-import os, signal, sys
-import driftless
-
-signal.signal(signal.SIGINT, signal.default_int_handler)
-client = driftless.Client(sys.argv[1])
-client.get_cluster_state()
-if sys.argv[2] == "True" and os.fork() == 0:
-    sys.stdin.read()
-    os._exit(0)
-try:
-    client.delete_passage("a")
-except KeyboardInterrupt:
-    sys.stdin.read()
-"""
+URL = "http://127.0.0.1:1"
+WRITES = {
+    "single": lambda client: client.delete_passage("a#1"),
+    "bulk": lambda client: client.write_passages([Deletion("a#1")]),
+    "filter": lambda client: client.delete_passages({"matter": 7}),
+}
+SUCCESS = Attempt(reply={"version": "1", "errors": []})
 
 
-@pytest.mark.parametrize(
-    ("has_child", "signal_number"), [(False, signal.SIGINT), (True, signal.SIGINT), (True, signal.SIGKILL)]
-)
-def test_interrupted_write_closes_its_connection(has_child, signal_number):
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        server.settimeout(120)
-        command = [
-            sys.executable,
-            "-Bc",
-            PROGRAM,
-            f"http://127.0.0.1:{server.getsockname()[1]}",
-            str(has_child),
-        ]
-        with (
-            subprocess.Popen(
-                command, cwd=REPOSITORY / "clients/python/src", stdin=subprocess.PIPE
-            ) as process,
-            server.accept()[0] as connection,
-        ):
-            connection.settimeout(30)
-            assert connection.recv(65536).startswith(b"GET")
-            connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
-            assert connection.recv(65536).startswith(b"DELETE")
-            process.send_signal(signal_number)
-            with contextlib.suppress(ConnectionResetError):
-                assert connection.recv(65536) == b""
+def list_cancellations(requests):
+    return [request.idempotency_key for request in requests if "Cancel-Request" in request.headers]
+
+
+async def await_nested(coroutine, depth):
+    """A cancellation needs further iterations of the event loop to reach the innermost task."""
+    if depth == 0:
+        return await coroutine
+    task = asyncio.create_task(await_nested(coroutine, depth - 1))
+    try:
+        return await asyncio.wait([task])
+    finally:
+        task.cancel()
+
+
+@pytest.mark.parametrize("depth", [0, 5, None], ids=["cancelled", "nested", "concurrent"])
+@pytest.mark.parametrize("write", WRITES)
+def test_write_directly_after_task_cancel_cancels_the_request(monkeypatch, write, depth):
+    requests = []
+
+    async def exchange_messages(self, request, headers):
+        requests.append(request)
+        return await asyncio.Future() if len(requests) == 1 else SUCCESS
+
+    async def run_test():
+        async with AsyncClient(URL) as client:
+            task = asyncio.create_task(await_nested(WRITES[write](client), depth or 0))
+            while not requests:
+                await asyncio.sleep(0)
+            if depth is not None:
+                task.cancel()
+            await client.put_passage("a#0", "Later.")
+
+    monkeypatch.setattr(AiohttpGateway, "_exchange_messages", exchange_messages)
+    asyncio.run(run_test())
+    assert list_cancellations(requests) == ([] if depth is None else [requests[0].idempotency_key])
+    assert requests[-1].method == "PUT"
+
+
+@pytest.mark.parametrize("error_type", [KeyboardInterrupt, ValueError])
+@pytest.mark.parametrize("is_between_attempts", [False, True])
+@pytest.mark.parametrize("write", WRITES)
+def test_exception_of_a_signal_handler_abandons_the_write(
+    monkeypatch, write, is_between_attempts, error_type
+):
+    requests = []
+
+    class InterruptedAttempt:
+        failure, retry_after_s, reply, is_outcome_unknown = "timeout", 0, None, True
+
+        @property
+        def rejection(self):
+            raise error_type
+
+    async def exchange_messages(self, request, headers):
+        requests.append(request)
+        if len(requests) == 1 and not is_between_attempts:
+            raise error_type
+        return InterruptedAttempt() if len(requests) == 1 else SUCCESS
+
+    monkeypatch.setattr(BlockingGateway, "_exchange_messages", exchange_messages)
+    with Client(URL) as client:
+        with pytest.raises(error_type):
+            WRITES[write](client)
+        client.put_passage("a#0", "Later.")
+    assert list_cancellations(requests) == [requests[0].idempotency_key]
+
+
+@pytest.mark.parametrize("key", [uuid.UUID(int=1), "line\nbreak", "\u20ac"], ids=repr)
+def test_invalid_key_is_refused_and_blocks_no_later_write(monkeypatch, key):
+    requests = []
+
+    async def exchange_messages(self, request, headers):
+        requests.append(request)
+        return SUCCESS
+
+    monkeypatch.setattr(BlockingGateway, "_exchange_messages", exchange_messages)
+    with Client(URL) as client:
+        with pytest.raises((TypeError, ValueError), match="Idempotency-Key"):
+            client.delete_passage("a", idempotency_key=key)
+        client.put_passage("a", "Later.")
+    assert [request.method for request in requests] == ["PUT"]

@@ -86,14 +86,21 @@ class BulkSender:
         request = Request(
             "POST", self.path, body, str(uuid.uuid4()), self.timeout_s, ids=[str(each) for each in batch.ids]
         )
+        outcome = await self.transport.run_write(request, lambda: self._send_attempts(batch, request))
+        if outcome is None:
+            self.batch_bytes = min(self.batch_bytes, len(body) // 2)
+            return await self._send_halves(batch)
+        return outcome
+
+    async def _send_attempts(self, batch: Batch, request: Request) -> tuple[list[LineError], bool] | None:
+        """Returns None if the batch is too large, and no attempt can have applied it."""
         pending = dict.fromkeys(range(len(batch.ids)), "")  # The last message for each unacknowledged offset.
         unknown_offsets: set[int] = set()
         is_complete = False
         async for attempt in AttemptIterator(self.transport, request):
             is_too_large = attempt.rejection is not None and attempt.rejection.status == 413
             if is_too_large and len(pending) == len(batch.ids) > 1 and not unknown_offsets:
-                self.batch_bytes = min(self.batch_bytes, len(body) // 2)
-                return await self._send_halves(batch)
+                return None
             if attempt.reply is None:
                 pending = dict.fromkeys(pending, str(attempt.rejection or attempt.failure))
                 unknown_offsets.update(pending if attempt.is_outcome_unknown else ())

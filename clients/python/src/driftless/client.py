@@ -18,6 +18,7 @@ Value = TypeVar("Value")
 
 class BlockingOperations(Operations):
     _caller_stack_level = Operations._caller_stack_level + 2  # run_blocking and call_method.
+    _has_event_loop = False
 
     def _create_gateway(
         self, url: str, ssl_context: ssl.SSLContext | None, headers: dict[str, str]

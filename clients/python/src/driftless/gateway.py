@@ -49,6 +49,14 @@ class Request:
     ids: Sequence[str] | None = field(default=None, hash=False)
     """The passage or document that each line of a write changes. None for a change by filter."""
 
+    def __post_init__(self) -> None:
+        """A write with an invalid header could be neither sent nor cancelled."""
+        for name, value in {**self.headers, "Idempotency-Key": self.idempotency_key or ""}.items():
+            if not isinstance(value, str):
+                raise TypeError(f"the header {name} must be a str, got {value!r}")
+            if not value.isascii() or not value.isprintable():
+                raise ValueError(f"the header {name} must be printable ASCII, got {value!r}")
+
 
 @dataclass(frozen=True)
 class Attempt:

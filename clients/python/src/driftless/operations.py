@@ -109,6 +109,7 @@ class Operations(BackupMethods, SearchListMethods, WallMethods, ABC):
 
     # The stack level, in _send_change, of the code that has called the client.
     _caller_stack_level: ClassVar[int] = 3
+    _has_event_loop: ClassVar[bool] = True
 
     def __init__(
         self,
@@ -129,7 +130,7 @@ class Operations(BackupMethods, SearchListMethods, WallMethods, ABC):
         gateways = [self._create_gateway(url, ssl_context, headers) for url in urls]
         if not gateways:
             raise ValueError("urls must name at least one gateway")
-        self._transport = Transport(gateways, retry_timeout_s, self._sleep)
+        self._transport = Transport(gateways, retry_timeout_s, self._sleep, self._has_event_loop)
 
     @abstractmethod
     def _create_gateway(

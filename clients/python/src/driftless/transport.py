@@ -5,30 +5,39 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
+from typing import TypeVar
 
-from driftless.errors import UnavailableError, UnknownOutcomeError
+from driftless.errors import RequestError, UnavailableError, UnknownOutcomeError
 from driftless.gateway import Attempt, Gateway, Request, is_retryable
 from driftless.models import JsonObject
+from driftless.open_writes import OpenWrites, list_prefixes
 
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 1.0
 # After a cancellation with one of these statuses, the original request changes nothing.
 FINAL_STATUSES = (400, 403, 409, 412, 413)
+# task.cancel() takes effect when the task next runs. Each wait_for or task group around it adds an iteration or two.
+MAX_CANCELLATION_ITERATION_COUNT = 64
+
+Outcome = TypeVar("Outcome")
 
 
 def may_overlap(first_ids: Sequence[str] | None, second_ids: Sequence[str] | None) -> bool:
     """Whether two writes may change the same passage. The arguments are as in Request.ids."""
     if first_ids is None or second_ids is None:
         return True
-    first_prefixes = {each.partition("#")[0] for each in first_ids}
-    return any(each.partition("#")[0] in first_prefixes for each in second_ids)
+    return not list_prefixes(first_ids).isdisjoint(list_prefixes(second_ids))
 
 
 class Transport:
     """Prefers the gateway with the least backlog, and moves to the next when it fails. Thread-safe."""
 
     def __init__(
-        self, gateways: Sequence[Gateway], retry_timeout_s: float, sleep: Callable[[float], Awaitable[None]]
+        self,
+        gateways: Sequence[Gateway],
+        retry_timeout_s: float,
+        sleep: Callable[[float], Awaitable[None]],
+        has_event_loop: bool,
     ) -> None:
         self.sleep = sleep
         self._gateways = gateways
@@ -37,6 +46,7 @@ class Transport:
         self._current_index = random.randrange(len(gateways))
         # The writes with an unknown outcome, which a proxy or the network may still deliver.
         self._abandoned_writes: set[Request] = set()
+        self._open_writes = OpenWrites() if has_event_loop else None
 
     async def close(self) -> None:
         for gateway in self._gateways:
@@ -47,6 +57,33 @@ class Transport:
 
         may_be_repeated means that an earlier call, of any client, may have sent request with the same key.
         """
+        if request.idempotency_key is None:
+            return await self._send_attempts(request, may_be_repeated)
+        return await self.run_write(request, lambda: self._send_attempts(request, may_be_repeated))
+
+    async def run_write(self, request: Request, send_attempts: Callable[[], Awaitable[Outcome]]) -> Outcome:
+        """Returns the result of send_attempts. Abandons request if an exception interrupts that call."""
+        open_writes = self._open_writes
+        if open_writes is not None:
+            # Lets an overlapping write whose task has already been cancelled record that.
+            prefixes = None if request.ids is None else list_prefixes(request.ids)
+            for _ in range(MAX_CANCELLATION_ITERATION_COUNT):
+                if not open_writes.has_overlap(prefixes):
+                    break
+                await self.sleep(0)
+            open_writes.add_write(prefixes)
+        try:
+            return await send_attempts()
+        except (RequestError, UnavailableError, UnknownOutcomeError):
+            raise
+        except BaseException:  # KeyboardInterrupt or CancelledError, for example.
+            self.abandon_write(request)
+            raise
+        finally:
+            if open_writes is not None:
+                open_writes.remove_write(prefixes)
+
+    async def _send_attempts(self, request: Request, may_be_repeated: bool) -> JsonObject:
         is_outcome_unknown = False
         async for attempt in AttemptIterator(self, request):
             if attempt.reply is not None:
@@ -131,16 +168,9 @@ class AttemptIterator:
     async def __anext__(self) -> Attempt:
         round_index, offset = divmod(self._attempt_count, len(self._gateway_indexes))
         self._attempt_count += 1
-        try:
-            if round_index > 0 and offset == 0:
-                await self._wait_for_next_round()
-            attempt = await self._transport.send_attempt(self._gateway_indexes[offset], self._request)
-        except (StopAsyncIteration, ValueError, TypeError):  # The last two mean an invalid header.
-            raise
-        except BaseException:  # KeyboardInterrupt or CancelledError, for example.
-            if self._request.idempotency_key is not None:
-                self._transport.abandon_write(self._request)
-            raise
+        if round_index > 0 and offset == 0:
+            await self._wait_for_next_round()
+        attempt = await self._transport.send_attempt(self._gateway_indexes[offset], self._request)
         self._delay_s = max(self._delay_s, attempt.retry_after_s)
         return attempt
 
