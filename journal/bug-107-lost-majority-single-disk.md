@@ -17,6 +17,7 @@ The planner makes the survivors the shard's only voters, and every majority was 
 `PendingWrites` logs and acknowledges an entry only while the in-sync set is a majority of the configured replicas. The second check covers an entry that was
 logged before the loss, and that the smaller epoch commits. This is the default of `ReplicaDriver::propose()`, so it also holds for declarations, the steps of
 changes by filter, and a migration's copies. Floors, splits and the entries of the repair opt out, because searches and the rebuild need them.
+`status` names the cause for each such shard, and the gauge of unwritable shards counts it.
 
 The retry of a document line is answered from its record, without an entry, so that read has the same condition. The retry of a change by filter does not: if its
 last entry was in flight at the loss, and the survivor commits it, the retry reports success. Refusing those reads would also refuse dry runs.

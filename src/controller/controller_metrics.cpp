@@ -33,11 +33,12 @@ void publish_shard_metrics(const ClusterModel& model) {
     const auto searchable_count = std::ranges::count_if(shard.route.replicas(), is_searchable);
     condition_counts["excluded"] += shard.can_answer_searches() ? 0 : 1;
     condition_counts["degraded"] += searchable_count < model.cluster.replica_count() ? 1 : 0;
-    condition_counts["unwritable"] +=
-        shard.has_serving_majority() && (is_activated(shard.record->configuration()) ||
-                                         is_eviction_pending(shard.record->configuration()))
-            ? 0
-            : 1;
+    condition_counts["unwritable"] += shard.has_serving_majority() &&
+                                              shard.check_copy_count(model.cluster.replica_count()) &&
+                                              (is_activated(shard.record->configuration()) ||
+                                               is_eviction_pending(shard.record->configuration()))
+                                          ? 0
+                                          : 1;
     condition_counts["moving"] += shard.record && !list_incoming_nodes(*shard.record).empty() ? 1 : 0;
     grant_count += shard.repair_grants.size();
   }

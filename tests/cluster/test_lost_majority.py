@@ -4,7 +4,14 @@ import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 from support.client import Client
-from support.recovery import NODES, assert_passage_ids, erase_disks, run_unblock_command, write_passages
+from support.recovery import (
+    NODES,
+    assert_passage_ids,
+    erase_disks,
+    run_unblock_command,
+    wait_for_blocked_shards,
+    write_passages,
+)
 from support.waiting import wait_until
 
 
@@ -23,6 +30,8 @@ def test_single_survivor_answers_reads_and_acknowledges_no_write(start_cluster):
     erase_disks(cluster, NODES[1:])
     run_unblock_command(cluster, *NODES[1:])
     assert_passage_ids(cluster, expected_ids)
+    wait_for_blocked_shards(cluster, "blocked_reason", "only 1 of the shard's 3 replicas")
+    assert "cannot commit writes: only 1" in cluster.run_command("status", check=False).stdout
 
     requests = [
         ("PUT", "/v1/passages/new", {"text": "Signed."}),

@@ -106,6 +106,9 @@ void add_shard_details(const ClusterModel& model, const ShardState& shard, json:
       details["replicas"].at(index).as_object()["repair"] = std::move(repair);
     }
   }
+  if (const Status status = shard.check_copy_count(model.cluster.replica_count()); !status) {
+    details.emplace("blocked_reason", status.error().message);
+  }
 }
 
 void add_node_details(const ClusterModel& model, Duration rebuild_timeout, json::array& nodes) {

@@ -71,6 +71,12 @@ bool ShardState::has_serving_majority() const {
   return record && has_serving_quorum(record->configuration(), route);
 }
 
+Status ShardState::check_copy_count(size_t replica_count) const {
+  return record && is_activated(record->configuration())
+             ? check_write_majority(record->configuration().members(), replica_count)
+             : Status();
+}
+
 bool ShardState::can_answer_searches() const {
   return has_serving_majority() && std::ranges::any_of(route.replicas(), is_searchable);
 }

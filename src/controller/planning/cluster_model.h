@@ -132,6 +132,8 @@ struct ShardState {
 
   ShardId get_id() const { return ShardId{route.shard()}; }
   bool has_serving_majority() const;
+  // Fails while it commits with too few replicas for a client's write. See check_write_majority().
+  [[nodiscard]] Status check_copy_count(size_t replica_count) const;
   // A search needs a verified replica, and a majority for its read fence.
   bool can_answer_searches() const;
 };
