@@ -1,11 +1,9 @@
 """Splits, moves and requests that stall."""
 
-import collections
 import contextlib
 import itertools
 import json
 import os
-import re
 import socket
 import statistics
 import threading
@@ -20,7 +18,6 @@ from support.keys import connect, create_admin_key
 from support.preload import preload_library
 from support.proxy import TcpProxy
 from support.recovery import set_argument
-from support.splits import split_shards
 from support.waiting import wait_until
 from support.walls import create_key
 
@@ -43,26 +40,6 @@ def measure_median_s(function, count):
         function()
         durations_s.append(time.monotonic() - start_time)
     return statistics.median(durations_s)
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 114: shard 0's moves ignore the zones")
-def test_drain_after_a_split_keeps_each_majority_out_of_one_zone(start_small_cluster):
-    def get_zone(name):
-        return int(name.removeprefix("node-")) % 3
-
-    for _ in range(5):  # The bug needs a move of shard 0 that outlasts that of its successor.
-        cluster = start_small_cluster(replicas=3, nodes=9, zones=3, node_threads=1)
-        write_passages(cluster, 5000)
-        split_shards(cluster, 8)
-        names = [replica["node"] for replica in cluster.wait_until_verified()["shards"][0]["replicas"]]
-        for name in names:
-            cluster.client.send_request("PUT", f"/v1/drains/{name}").expect_json()
-        for name in names:
-            cluster.run_command("nodes", "drain", name, "--wait")
-        cluster.stop_all()
-        for voters in re.findall(r"epoch \d+: .* voters=\[(.*?)\]", cluster.read_log("controller-0")):
-            zone_counts = collections.Counter(map(get_zone, voters.split(", ")))
-            assert zone_counts.total() != 3 or len(zone_counts) == 3, voters
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 211: a sending session is never closed")

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/planning/auxiliary_placement.h"
 #include "controller/planning/node_capacity.h"
 #include "controller/planning/node_reachability.h"
 #include "controller/planning/node_table.h"

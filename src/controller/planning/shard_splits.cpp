@@ -187,23 +187,4 @@ SplitStep plan_split_step(const ClusterModel& model) {
   return step;
 }
 
-Decision plan_auxiliary_placement(const ClusterModel& model) {
-  const ShardMap& map = model.shard_map;
-  Decision decision;
-  for (const ShardState& shard : model.list_shards()) {
-    const ShardId id = shard.get_id();
-    if ((!map.is_split(id) && !map.is_pending_child(id)) || !decision.has_capacity()) {
-      continue;
-    }
-    const ShardId leader = map.is_split(id) ? map.list_successors(id).front() : map.find_parent(id).value();
-    const auto& nodes = model.get_shard(leader).record->desired_nodes();
-    if (!std::ranges::equal(nodes, shard.record->desired_nodes())) {
-      *(*decision.written.emplace_back().mutable_shard() = *shard.record).mutable_desired_nodes() = nodes;
-      decision.log_lines.push_back(
-          fmt::format("shard {}: following shard {} to its nodes", to_underlying(id), to_underlying(leader)));
-    }
-  }
-  return decision;
-}
-
 }  // namespace driftless

@@ -28,8 +28,4 @@ struct SplitStep {
 
 SplitStep plan_split_step(const ClusterModel& model);
 
-// A child is copied on its parent's nodes, and a split shard that still exists stays with its lowest
-// successor. Every shard must have a record.
-Decision plan_auxiliary_placement(const ClusterModel& model);
-
 }  // namespace driftless

@@ -75,6 +75,47 @@ TEST(ShardSplits, drain_moves_a_parent_with_its_children_and_the_floor_shard) {
   }
 }
 
+// The names of the new nodes are in another order of zones than those of the drained ones.
+TEST(ShardSplits, floor_shard_keeps_the_zone_rule_while_it_lags_behind_its_successor) {
+  for (int zone_offset = 0; zone_offset < 3; ++zone_offset) {
+    CoordinatorHarness harness(1, 3, 3);
+    for (int index = 0; index < 6; ++index) {
+      harness.zones[fmt::format("node-{}", index)] =
+          fmt::format("zone-{}", (index + index / 3 * zone_offset) % 3);
+    }
+    harness.run_for(5s);
+    ASSERT_EQ(harness.run_command(plan_split_target, 2U), "");
+    expect_settled(harness, 2);
+    bool is_copy_delayed = true;
+    for (int index = 0; index < 3; ++index) {
+      harness.start_member(fmt::format("node-{}", index + 3));
+      harness.members.at(fmt::format("node-{}", index)).edit_report = [&](proto::MemberReport& report) {
+        for (proto::ReplicaStatus& replica : *report.mutable_replicas()) {
+          if (is_copy_delayed && ShardId{replica.log().shard()} == kFloorShard) {
+            replica.mutable_log()->clear_caught_up_nodes();
+          }
+        }
+      };
+    }
+    harness.run_for(CoordinatorHarness::kStep);
+    for (int index = 0; index < 3; ++index) {
+      ASSERT_EQ(harness.run_command(plan_drain, fmt::format("node-{}", index), true), "");
+    }
+    for (int step = 0; step < 300; ++step) {
+      is_copy_delayed = step < 150;
+      harness.run_for(CoordinatorHarness::kStep);
+      const ShardState& shard = harness.coordinator->get_model().get_shard(kFloorShard);
+      const MemberList& members = shard.record.value().configuration().members();
+      for (const char* zone : {"zone-0", "zone-1", "zone-2"}) {
+        ASSERT_TRUE(has_quorum(members, [&](const proto::ShardMember& member) {
+          return harness.zones.at(member.node()) != zone;
+        })) << shard.record->ShortDebugString();
+      }
+    }
+    EXPECT_THAT(list_nodes(harness, kFloorShard), testing::ElementsAre("node-3", "node-4", "node-5"));
+  }
+}
+
 TEST(ShardSplits, members_restore_the_map_after_etcd_has_lost_any_part_of_a_split) {
   for (Duration snapshot_time = 0ms; snapshot_time < 2s; snapshot_time += 200ms) {
     for (const Duration lost_duration : {200ms, 600ms, 1500ms, 5000ms}) {
