@@ -210,3 +210,26 @@ def test_route_without_cancellation_refuses_the_header(admin, writer, name, coll
     request = KeyedRequest(admin, "DELETE", f"/v1/{collection}/{name}", None)
     assert "cannot be cancelled" in request.send_request(CANCELLATION).expect_error(400)
     assert admin.send_request("GET", f"/v1/{collection}").expect_json() == expected
+
+
+def test_retry_with_reordered_metadata_gets_the_stored_tag(admin, writer, name):
+    add_restriction(admin, "wall", name)
+    path, headers, metadata = f"/v1/passages/{name}", {"Idempotency-Key": name}, {"a": 1, "b": 2}
+    tags = [
+        writer.send_request("PUT", path, {"text": "Signed.", "metadata": dict(items)}, headers).headers[
+            "ETag"
+        ]
+        for items in (metadata.items(), reversed(metadata.items()))
+    ]
+    assert tags == [writer.send_request("GET", path).headers["ETag"]] * 2
+
+
+@pytest.mark.parametrize("path", ["/v1/delete", "/v1/update"])
+def test_delayed_attempt_repeats_the_refusal_of_a_likely_mistake(admin, name, path):
+    admin.put_passage(f"{name}-1", "Draft.", {name: "acme"})
+    admin.put_passage(f"{name}-2", "Draft.", {name: "ACME"})
+    body = {"filter": {name: "acme"}} | ({"set": {name: "other"}} if path == "/v1/update" else {})
+    request = KeyedRequest(admin, "POST", path, body)
+    assert "Nothing was changed" in request.send_request().expect_error(400)
+    admin.put_passage(f"{name}-2", "Signed.", {name: "acme"})
+    assert (request.get_statuses(), admin.count_passages({name: "acme"})) == ([400], 2)

@@ -87,7 +87,8 @@ def test_an_abandoned_declaration_replaces_no_later_one(secured):
 def test_an_abandoned_request_creates_no_wall(secured):
     secured.admin.put_passage("walled", "Draft", {"matter": "m1"})
     wall = {"filter": {"matter": "m1"}, "deny": ["group:sales"]}
-    with abandon_request(secured, format_request(secured, "PUT", "/v1/walls/late", wall)) as statuses:
+    put = format_request(secured, "PUT", "/v1/walls/late", wall)
+    with abandon_request(secured, put + format_request(secured, "GET", "/healthz") * 100) as statuses:
         pass
     assert (statuses, secured.admin.send_request("GET", "/v1/walls").expect_json()["walls"]) == ([503], [])
 

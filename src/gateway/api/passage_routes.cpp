@@ -48,6 +48,7 @@ Result<PassageLine> parse_request_line(const ApiRequest& request, const WriteOri
 struct PassageWrite {
   proto::WriteBatch batch;
   std::string content_tag;  // Of the request's passage, which the batch lacks if it only records an outcome.
+  bool needs_stored_tag = false;
 };
 
 Result<PassageWrite> build_write(const ApiRequest& request) {
@@ -69,7 +70,10 @@ Result<PassageWrite> build_write(const ApiRequest& request) {
   if (!line->is_delete) {
     identity.add_line(request.http.body, {}, id);
   }
-  PassageWrite write{.content_tag = compute_content_tag(line->passage.text, line->passage.metadata)};
+  PassageWrite write{.content_tag = compute_content_tag(line->passage.text, line->passage.metadata),
+                     .needs_stored_tag = !origin->idempotency_key.empty() &&
+                                         !line->passage.metadata.empty() &&
+                                         !request.caller.may_see_versions()};
   proto::Mutation& mutation = add_mutation(write.batch, std::move(*line));
   mutation.set_is_metadata_hidden(*is_hidden);
   if (condition->ByteSizeLong() != 0) {
@@ -79,14 +83,43 @@ Result<PassageWrite> build_write(const ApiRequest& request) {
   return write;
 }
 
+Task<Result<proto::GetResponse>> fetch_passage(const GatewayContext& context, std::string id) {
+  proto::GetRequest message;
+  message.set_id(std::move(id));
+  const auto read_passage = [&] {
+    const ShardId shard = context.topology_source.get_shard_map().find_passage_shard(message.id());
+    message.set_shard(to_underlying(shard));
+    return call_any_replica<proto::GetResponse>(context, shard, message, Clock::now() + kGetTimeout,
+                                                kGetHedgeDelay);
+  };
+  co_return co_await repeat_after_split(context, read_passage);
+}
+
+// The attempt that applied may have had the same JSON in other bytes, such as another order of members.
+Task<> respond_with_stored_tag(const GatewayContext& context, ApiRequest request, proto::WriteResponse reply,
+                               std::string content_tag, HttpResponder respond) {
+  const Result<proto::GetResponse> stored = co_await fetch_passage(context, request.path_parameter);
+  if (stored && stored->passage().version() == reply.versions(0)) {
+    content_tag = compute_content_tag(stored->passage().text(), stored->passage().metadata());
+  }
+  respond(make_write_response(request, reply, content_tag));
+}
+
 void send_write(const GatewayContext& context, ShardId shard, PassageWrite write, ApiRequest request,
                 HttpResponder respond) {
   const ClientConnection connection = make_client_connection(request);
-  write_to_shard(context, shard, std::move(write.batch), connection, OverloadPolicy::kRefuse,
-                 [request = std::move(request), content_tag = std::move(write.content_tag),
-                  respond = std::move(respond)](const Result<proto::WriteResponse>& reply) mutable {
-                   respond(make_write_response(request, reply, content_tag));
-                 });
+  proto::WriteBatch batch = std::move(write.batch);
+  auto on_reply = [&context, request = std::move(request), write = std::move(write),
+                   respond = std::move(respond)](const Result<proto::WriteResponse>& reply) mutable {
+    if (write.needs_stored_tag && reply && check_mutation_applied(*reply, 0)) {
+      spawn_task(context.cluster_loop,
+                 respond_with_stored_tag(context, std::move(request), *reply, std::move(write.content_tag),
+                                         std::move(respond)));
+    } else {
+      respond(make_write_response(request, reply, write.content_tag));
+    }
+  };
+  write_to_shard(context, shard, std::move(batch), connection, OverloadPolicy::kRefuse, std::move(on_reply));
 }
 
 void write_passage(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
@@ -140,15 +173,7 @@ Task<HttpResponse> handle_get(const GatewayContext& context, ApiRequest request)
   if (!topology) {
     co_return make_error_response(topology.error());
   }
-  proto::GetRequest message;
-  message.set_id(request.path_parameter);
-  const auto read_passage = [&] {
-    const ShardId shard = context.topology_source.get_shard_map().find_passage_shard(message.id());
-    message.set_shard(to_underlying(shard));
-    return call_any_replica<proto::GetResponse>(context, shard, message, Clock::now() + kGetTimeout,
-                                                kGetHedgeDelay);
-  };
-  const Result<proto::GetResponse> reply = co_await repeat_after_split(context, read_passage);
+  const Result<proto::GetResponse> reply = co_await fetch_passage(context, request.path_parameter);
   Result<HttpResponse> response = reply.and_then(
       [&](const proto::GetResponse& found) { return make_passage_response(found, request, **topology); });
   if (!response) {
