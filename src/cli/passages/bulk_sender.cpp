@@ -67,6 +67,14 @@ Status BulkSender::send_lines(std::string_view body, Outcome& outcome) {
   const auto [response, has_unknown_outcome] =
       send_write(client_, {"POST", target_, std::string(body), headers_});
   if (!response && response.error().code == ErrorCode::kTooLarge) {
+    // The halves would have other idempotency keys, and could apply a line again over a later write.
+    if (has_unknown_outcome) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "a request of {} bytes may have been applied, but its retry exceeds the body limit of the "
+          "gateway or its proxy (413)",
+          body.size());
+    }
     const size_t half_bytes = std::max(body.find('\n') + 1, body.rfind('\n', body.size() / 2) + 1);
     if (half_bytes == body.size()) {
       outcome.rejections.emplace_back(
