@@ -8,7 +8,8 @@
 namespace driftless {
 namespace {
 
-std::optional<std::string> make_ascending_key(const FieldType& type, std::string_view value_key) {
+std::optional<std::string> make_ascending_key(const FieldType& type, const Grouping& grouping,
+                                              std::string_view value_key) {
   using enum AttributeType;
   const auto key_type = static_cast<AttributeType>(value_key.front());
   if (key_type == kNumber && type.get_kind() == FieldKind::kDate) {
@@ -23,14 +24,16 @@ std::optional<std::string> make_ascending_key(const FieldType& type, std::string
   // The byte after the folded text would put "acme" behind "acme inc".
   if (const size_t separator = key.find('\xFF'); key_type != kNumber && separator != std::string::npos) {
     key[separator] = '\0';
+    key.resize(grouping.sorts_by_folded_text() ? separator + 1 : key.size());
   }
   return key;
 }
 
 }  // namespace
 
-std::string make_sort_key(const FieldType& type, std::string_view value_key, bool is_descending) {
-  const std::optional<std::string> ascending_key = make_ascending_key(type, value_key);
+std::string make_sort_key(const FieldType& type, const Grouping& grouping, std::string_view value_key,
+                          bool is_descending) {
+  const std::optional<std::string> ascending_key = make_ascending_key(type, grouping, value_key);
   if (!ascending_key) {
     return std::string(kMissingSortKey);
   }

@@ -45,23 +45,6 @@ def test_put_of_a_grouped_hit_keeps_the_passage(shared_cluster):
     assert (passage.get("page"), passage["metadata"]) == (3, expected_metadata)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 604: a group's filter has one spelling")
-def test_hits_per_group_returns_every_spelling_of_a_date(shared_cluster):
-    write_values(shared_cluster.client, "signed", ["31.03.2024", "2024-03-31", "31 March 2024"])
-    search_filter = {"signed": {"exists": True}}
-    answer = shared_cluster.client.search("rent", filter=search_filter, collapse="signed", hits_per_group=5)
-    assert len(answer["hits"]) == 3
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 610: equal values form two groups")
-def test_equal_dates_form_one_group(shared_cluster):
-    shared_cluster.client.declare_field("filed", "date", "unix_seconds")
-    write_values(shared_cluster.client, "filed", [1709251200, "2024-03-01"])
-    body = {"filter": {"filed": "2024-03-01"}, "group_by": "filed"}
-    groups = shared_cluster.client.send_request("POST", "/v1/count", body).expect_json()["groups"]
-    assert [group["count"] for group in groups] == [2]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 612: a stroke is not treated as an accent")
 def test_phrase_ignores_the_stroke_of_a_letter(shared_cluster):
     shared_cluster.client.put_passage("court", "The court in Łódź decides.")

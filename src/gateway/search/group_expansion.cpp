@@ -22,9 +22,10 @@ namespace json = boost::json;
 // A node can prune a search only up to the last hit of its farthest group, so a small group would have it
 // score every row of a large one. Groups therefore get searches of their own, up to this many.
 constexpr size_t kMaxMemberSearchCount = 16;
+constexpr size_t kMaxGroupAttemptCount = 16;
 
 // Returns a value by which a filter selects all passages of the hit's group, and possibly others.
-json::value find_group_value(const SearchHit& hit, std::string_view field) {
+json::value find_group_value(const SearchHit& hit, std::string_view field, const FieldType& type) {
   if (const std::optional<PassageLocation> location = parse_passage_id(hit.id);
       location && is_identifier_field(get_field_name(field))) {
     return json::string(location->document_id);
@@ -32,7 +33,7 @@ json::value find_group_value(const SearchHit& hit, std::string_view field) {
   for (const auto& [name, value] : parse_metadata(hit.metadata.view())) {
     for (const json::value& element : view_elements(value)) {
       if (!element.is_null() && encode_field(name) == field) {
-        return element;
+        return is_identifier_field(name) ? element : make_group_operand(type, element);
       }
     }
   }
@@ -66,7 +67,7 @@ Result<std::vector<SearchRequest>> plan_member_searches(const SearchRequest& req
         values.emplace_back();
       }
       searches[search_index].group_keys.push_back(leader.collapse_key);
-      values[search_index].push_back(find_group_value(leader, field));
+      values[search_index].push_back(find_group_value(leader, field, schema->get_type(name)));
     }
   }
   for (size_t index = 0; index < searches.size(); ++index) {
@@ -82,7 +83,6 @@ Result<std::vector<SearchRequest>> plan_member_searches(const SearchRequest& req
     search.reranked_hit_count = request.reranked_hit_count ? std::optional(search.k) : std::nullopt;
     // The cursor binds it to the same space and shards.
     search.cursor = SearchCursor{.space = leaders.space, .excluded = leaders.excluded};
-    search.memory = request.memory->create_sibling();
   }
   return searches;
 }
@@ -133,10 +133,22 @@ bool has_divided_document(const SearchAnswer& leaders, std::span<const SearchAns
   return is_divided(leaders) || std::ranges::any_of(members, is_divided);
 }
 
-bool has_same_versions(std::span<const SearchHit> first, std::span<const SearchHit> second) {
-  return std::ranges::equal(first, second, [](const SearchHit& left, const SearchHit& right) {
-    return left.id == right.id && left.version == right.version;
-  });
+// Returns the search for the groups, bound to the space and the shards of its earlier answer.
+SearchRequest plan_leader_repetition(SearchRequest request, const SearchAnswer& leaders) {
+  SearchCursor cursor = request.cursor.value_or(SearchCursor());
+  cursor.space = leaders.space;
+  cursor.excluded = leaders.excluded;
+  request.cursor = std::move(cursor);
+  return request;
+}
+
+bool has_same_hits(const SearchAnswer& first, const SearchAnswer& second, bool compares_versions) {
+  return first.excluded.size() == second.excluded.size() &&
+         std::ranges::equal(first.hits, second.hits, [&](const SearchHit& left, const SearchHit& right) {
+           return left.id == right.id && left.distance == right.distance &&
+                  left.collapse_key == right.collapse_key &&
+                  (!compares_versions || left.version == right.version);
+         });
 }
 
 // Gives search the time until deadline.
@@ -148,16 +160,80 @@ Task<Result<SearchAnswer>> search_until(SearchService& search_service, SearchReq
   return search_service.search(std::move(search));
 }
 
+// Runs searches concurrently, and reserves the memory of their answers for request.
+Task<Result<std::vector<SearchAnswer>>> run_group_searches(SearchService& search_service,
+                                                           const SearchRequest& request,
+                                                           std::span<const SearchRequest> searches,
+                                                           TimePoint deadline) {
+  std::vector<SearchAnswer> answers(searches.size());
+  const IndexedTask run_search = [&](size_t index) -> Task<Status> {
+    SearchRequest search = searches[index];
+    search.memory = request.memory->create_sibling();
+    Result<SearchAnswer> answer = co_await search_until(search_service, std::move(search), deadline);
+    co_return answer.and_then([&](SearchAnswer& value) {
+      answers[index] = std::move(value);
+      return request.reserve_memory(count_hit_bytes(answers[index].hits));
+    });
+  };
+  const Status status = co_await run_concurrently(answers.size(), answers.size(), run_search);
+  co_return status.map([&] { return std::move(answers); });
+}
+
+// Returns the hits of the groups of leaders. Fails with kConflict if a write, a failure, an upgrade or a
+// split has come between the searches.
+Task<Result<std::vector<SearchHit>>> expand_groups(const GatewayContext& context,
+                                                   SearchService& search_service, const SchemaPointer& schema,
+                                                   const SearchRequest& request, const SearchAnswer& leaders,
+                                                   TimePoint deadline) {
+  const auto make_conflict = [] { return make_error(ErrorCode::kConflict, "the groups have changed"); };
+  Result<std::vector<SearchRequest>> searches = co_await run_request_parser(
+      context, count_hit_bytes(leaders.hits), [&] { return plan_member_searches(request, schema, leaders); });
+  if (!searches) {
+    co_return tl::unexpected(searches.error());
+  }
+  const Result<std::vector<SearchAnswer>> members =
+      co_await run_group_searches(search_service, request, *searches, deadline);
+  if (!members) {
+    co_return tl::unexpected(members.error());
+  }
+  std::optional<std::vector<SearchHit>> hits = combine_hits(leaders, *members);
+  if (!hits) {
+    co_return make_conflict();
+  }
+  if (members->empty()) {
+    co_return std::move(*hits);
+  }
+
+  // A passage that changes its group between two searches may be in neither. One of two rounds is free of
+  // that write. The passages of a document cannot leave its group, but a plain passage can start another.
+  const bool is_divided = has_divided_document(leaders, *members);
+  if (!is_divided && is_identifier_field(get_field_name(Grouping(request.collapse_field).get_field()))) {
+    searches->clear();
+  }
+  searches->push_back(plan_leader_repetition(request, leaders));
+  const Result<std::vector<SearchAnswer>> repetitions =
+      co_await run_group_searches(search_service, request, *searches, deadline);
+  if (!repetitions) {
+    co_return tl::unexpected(repetitions.error());
+  }
+  for (size_t index = 0; index < repetitions->size(); ++index) {
+    const SearchAnswer& original = index + 1 == repetitions->size() ? leaders : (*members)[index];
+    if (!has_same_hits(original, (*repetitions)[index], is_divided)) {
+      co_return make_conflict();
+    }
+  }
+  co_return std::move(*hits);
+}
+
 }  // namespace
 
 Task<Result<SearchAnswer>> search_groups(const GatewayContext& context, SearchService& search_service,
                                          SchemaPointer schema, SearchRequest request) {
   const TimePoint deadline = Clock::now() + request.timeout;
-  SearchRequest leader_search = request;
-  std::vector<SearchHit> previous_hits;
-  while (Clock::now() < deadline) {
+  size_t attempt_count = 0;
+  for (; attempt_count < kMaxGroupAttemptCount && Clock::now() < deadline; ++attempt_count) {
     request.memory->resize(0);
-    Result<SearchAnswer> leaders = co_await search_until(search_service, leader_search, deadline);
+    Result<SearchAnswer> leaders = co_await search_until(search_service, request, deadline);
     if (!leaders) {
       co_return leaders;
     }
@@ -167,34 +243,19 @@ Task<Result<SearchAnswer>> search_groups(const GatewayContext& context, SearchSe
       }
       co_return leaders;
     }
-    Result<std::vector<SearchRequest>> searches =
-        co_await run_request_parser(context, count_hit_bytes(leaders->hits),
-                                    [&] { return plan_member_searches(request, schema, *leaders); });
-    if (!searches) {
-      co_return tl::unexpected(searches.error());
-    }
-    std::vector<SearchAnswer> members(searches->size());
-    const IndexedTask search_members = [&](size_t index) -> Task<Status> {
-      Result<SearchAnswer> answer =
-          co_await search_until(search_service, std::move((*searches)[index]), deadline);
-      co_return answer.and_then([&](SearchAnswer& value) {
-        members[index] = std::move(value);
-        return request.reserve_memory(count_hit_bytes(members[index].hits));
-      });
-    };
-    const Status status = co_await run_concurrently(members.size(), members.size(), search_members);
-    if (!status && status.error().code != ErrorCode::kConflict) {  // That means an upgrade or a split.
-      co_return tl::unexpected(status.error());
-    }
-    std::optional<std::vector<SearchHit>> hits = status ? combine_hits(*leaders, members) : std::nullopt;
-    if (hits && (has_same_versions(*hits, previous_hits) || !has_divided_document(*leaders, members))) {
+    Result<std::vector<SearchHit>> hits =
+        co_await expand_groups(context, search_service, schema, request, *leaders, deadline);
+    if (hits) {
       leaders->hits = std::move(*hits);
       co_return leaders;
     }
-    previous_hits = std::move(hits).value_or(std::vector<SearchHit>());
+    if (hits.error().code != ErrorCode::kConflict) {
+      co_return tl::unexpected(hits.error());
+    }
   }
-  co_return make_error(ErrorCode::kUnavailable, "writes kept changing the best groups for timeout_ms={}",
-                       request.timeout.count());
+  co_return make_error(ErrorCode::kUnavailable,
+                       "writes kept changing the best groups for {} attempts within timeout_ms={}",
+                       attempt_count, request.timeout.count());
 }
 
 }  // namespace driftless

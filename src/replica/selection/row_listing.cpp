@@ -16,8 +16,9 @@ class SortedPageCollector {
 
   Status add_rows(const SegmentView& view, const RowBitmap& rows) {
     std::vector<std::string> keys;
+    const Grouping grouping(order_.field());
     FieldReader reader(order_.field(), [&](std::string_view value_key) {
-      keys.push_back(make_sort_key(type_, value_key, order_.is_descending()));
+      keys.push_back(make_sort_key(type_, grouping, value_key, order_.is_descending()));
       return static_cast<uint32_t>(keys.size() - 1);
     });
     Status status;

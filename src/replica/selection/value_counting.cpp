@@ -5,7 +5,6 @@
 
 #include "common/json.h"
 #include "common/passages/document_id.h"
-#include "common/unicode.h"
 #include "index/attributes/field_reader.h"
 #include "index/store/segment.h"
 #include "replica/selection/stored_passages.h"
@@ -84,7 +83,8 @@ class DocumentNumbering {
     }
     const RowId id = location.segment->get_verified_id(location.row);
     const bool is_local =
-        id.has_index() && (shared_ids_.empty() || !shared_ids_.contains(normalize_text(id.stem)));
+        id.has_index() &&
+        (shared_ids_.empty() || !shared_ids_.contains(absl::string_view(id.stem.data(), id.stem.size())));
     number_ =
         is_local ? std::optional(numbers_.try_emplace(id.stem, numbers_.size()).first->second) : std::nullopt;
     return number_;
@@ -93,7 +93,7 @@ class DocumentNumbering {
   size_t get_document_count() const { return numbers_.size(); }
 
  private:
-  absl::flat_hash_set<std::string> shared_ids_;  // In NFC.
+  absl::flat_hash_set<std::string> shared_ids_;
   absl::flat_hash_map<std::string_view, uint32_t> numbers_;
   RowLocation previous_location_;
   std::optional<uint32_t> number_;  // Of previous_location_.
