@@ -145,10 +145,16 @@ bool is_api_output(const json::object& object) {
   size_t field_count = 4 + std::ranges::count_if(object, [](const json::key_value_pair& member) {
                          return is_layout_member(member.key(), member.value(), LayoutSyntax::kTopLevel);
                        });
+  const json::value* highlights = object.if_contains("highlights");
+  field_count += highlights != nullptr && highlights->is_array() &&
+                         std::ranges::all_of(highlights->get_array(), is_json_object)
+                     ? 1
+                     : 0;
   if (has_integer("shard")) {
     field_count += space != nullptr && space->is_string() && parse_space_id(space->get_string()) ? 2 : 1;
   } else if (has_integer("distance") && has_number("score")) {
-    field_count += 2 + (has_integer("copy_count") ? 1 : 0) + (has_number("rerank_score") ? 1 : 0);
+    field_count += 2 + (has_integer("copy_count") ? 1 : 0) + (has_integer("group_index") ? 1 : 0) +
+                   (has_number("rerank_score") ? 1 : 0);
   } else {
     return false;  // The version may be a column of an export.
   }

@@ -5,7 +5,6 @@ import io
 import re
 
 import pytest
-from support.client import make_passage_path
 from support.documents import write_documents
 
 pytestmark = pytest.mark.xdist_group("search_bugs")
@@ -31,18 +30,6 @@ def test_skip_unreadable_keeps_numeric_strings(shared_cluster):
     body = {"filter": {"fee": {"gte": 10, "skip_unreadable": True}}}
     response = shared_cluster.client.send_request("POST", "/v1/count", body)
     assert response.status == 400 or response.expect_json()["count"] == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 513: a grouped hit is not read as output")
-def test_put_of_a_grouped_hit_keeps_the_passage(shared_cluster):
-    client = shared_cluster.client
-    passages = [{"text": "The tenant pays the rent.", "page": 3}]
-    write_documents(shared_cluster, {"id": "hit", "passages": passages, "metadata": {"matter": "m1"}})
-    expected_metadata = client.get_passage("hit#0")["metadata"]
-    (hit,) = client.search("rent", filter={"document": "hit"}, collapse="matter", hits_per_group=2)["hits"]
-    client.send_request("PUT", make_passage_path("hit#0"), hit)
-    passage = client.get_passage("hit#0")
-    assert (passage.get("page"), passage["metadata"]) == (3, expected_metadata)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 612: a stroke is not treated as an accent")

@@ -92,13 +92,11 @@ def test_matter_stays_hidden_while_a_load_moves_it_between_walls(start_small_clu
     assert 200 not in set(statuses)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 312: --date-order rewrites a keyword")
-def test_date_order_keeps_a_keyword_behind_its_wall(shared_cluster, admin_secret, admin):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 312: Date-Order rewrites a keyword")
+def test_date_order_keeps_a_keyword_behind_its_wall(shared_cluster, admin):
     admin.declare_field("matter")
     reader = connect(shared_cluster, create_key(admin, "eve"))
     put_wall(admin, "bid", {"matter": "03-11-2024"}, deny=["key:eve"])
-    line = encode_json_lines([{"id": "bid", "text": "Terms.", "metadata": {"matter": "03-11-2024"}}]).decode()
-    shared_cluster.run_command(
-        "load", "-", "--date-order", "dmy", "--api-key", admin_secret, input=line, check=False
-    )
+    passage = {"text": "Terms.", "metadata": {"matter": "03-11-2024"}}
+    admin.send_request("PUT", "/v1/passages/bid", passage, headers={"Date-Order": "dmy"})
     assert reader.get_passage("bid") is None

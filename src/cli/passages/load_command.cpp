@@ -29,6 +29,9 @@ Result<InputFiles> list_document_inputs(const LoadCommandOptions& options) {
 }
 
 Status run_load(GatewayClient& client, LoadCommandOptions options) {
+  Result<std::string> date_order = exempt_keyword_fields(client, options.load.date_order);
+  DRIFTLESS_RETURN_IF_ERROR(date_order);
+  options.load.date_order = std::move(*date_order);
   if (!options.load.has_documents) {
     if (!options.metadata_expressions.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "--metadata needs --documents");

@@ -39,17 +39,18 @@ HttpHeaders make_request_headers(const FileLoadOptions& options) {
   return headers;
 }
 
-// Returns a line that the gateway parses with the same result.
-std::string format_parsed_line(const PassageLine& line) {
-  const Passage& passage = line.passage;
-  if (line.is_delete) {
-    return format_json(boost::json::object{{"id", passage.id}, {"delete", true}});
+// Returns a line that the gateway parses as parsed, which is the result for text without ignored_fields.
+std::string remove_ignored_fields(std::string_view text, const PassageLine& parsed,
+                                  std::span<const std::string> ignored_fields) {
+  // Without one of its members, the gateway would not recognize a reply.
+  if (parsed.is_reply && !parsed.is_delete) {
+    return format_passage_line(parsed.passage);
   }
-  std::string text = format_passage_line(passage);
-  if (line.is_reply && !passage.metadata.empty()) {
-    text.insert(1, R"("version":null,)");
+  boost::json::value line = parse_json(text).value();
+  for (const std::string& field : ignored_fields) {
+    line.as_object().erase(field);
   }
-  return text;
+  return format_json(line);
 }
 
 uint64_t sum_file_sizes(const InputFiles& inputs) {
@@ -151,7 +152,8 @@ class FileLoader {
       if (options_.ignored_fields.empty()) {
         return sender_.add_line({&passage.id, 1}, line.text, location);
       }
-      return sender_.add_line({&passage.id, 1}, format_parsed_line(*parsed), location);
+      return sender_.add_line({&passage.id, 1},
+                              remove_ignored_fields(line.text, *parsed, options_.ignored_fields), location);
     });
   }
 

@@ -137,9 +137,15 @@ Status find_unmatched_files(StoredFileReader& stored, LoadSurvey& survey) {
     rest = rest.subspan(group.size());
     std::vector<FileQuery> queries;
     std::vector<size_t> file_indexes;  // By query.
-    for (const size_t index : group) {
-      std::ranges::move(list_file_queries(survey.names[index]), std::back_inserter(queries));
-      file_indexes.resize(queries.size(), index);
+    std::vector<std::vector<FileQuery>> queries_by_file(group.size());
+    run_in_parallel(group.size(), kFilesPerSurveyTask, [&](size_t first_index, size_t count) {
+      for (size_t index = first_index; index < first_index + count; ++index) {
+        queries_by_file[index] = list_file_queries(survey.names[group[index]]);
+      }
+    });
+    for (size_t index = 0; index < group.size(); ++index) {
+      std::ranges::move(queries_by_file[index], std::back_inserter(queries));
+      file_indexes.resize(queries.size(), group[index]);
     }
     const Result<std::vector<bool>> are_hidden = stored.find_documents(queries);
     DRIFTLESS_RETURN_IF_ERROR(are_hidden);

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
 #include "schema/date_order.h"
 
@@ -28,6 +29,24 @@ void add_date_order_option(CLI::App& command, std::string& date_order) {
         const Result<DateOrderRules> rules = parse_date_order(text);
         return rules ? std::string() : rules.error().message;
       });
+}
+
+Result<std::string> exempt_keyword_fields(GatewayClient& client, std::string date_order) {
+  const Result<DateOrderRules> rules = parse_date_order(date_order);
+  DRIFTLESS_RETURN_IF_ERROR(rules);
+  if (!rules->default_conversion.order) {
+    return date_order;
+  }
+  const Result<boost::json::object> schema =
+      retry_transient_errors([&] { return client.request_json({.target = "/v1/schema"}); });
+  DRIFTLESS_RETURN_IF_ERROR(schema);
+  for (const boost::json::value& declaration : schema->at("fields").as_array()) {
+    const std::string_view field = declaration.at("field").as_string();
+    if (declaration.at("type") == "keyword" && !find_conversion(*rules, field).is_named) {
+      date_order += fmt::format(",{}=keep", field);
+    }
+  }
+  return date_order;
 }
 
 }  // namespace driftless

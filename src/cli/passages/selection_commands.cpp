@@ -194,11 +194,14 @@ Status update_passages(GatewayClient& client, json::object request, const Update
 
 void add_update_command(CLI::App& app) {
   auto options = std::make_shared<UpdateOptions>();
-  CLI::App* command =
-      add_change_command(app, "update", "Set or remove metadata of the passages that match a filter",
-                         [options](GatewayClient& client, json::object request) {
-                           return update_passages(client, std::move(request), *options);
-                         });
+  CLI::App* command = add_change_command(
+      app, "update", "Set or remove metadata of the passages that match a filter",
+      [options](GatewayClient& client, json::object request) {
+        return exempt_keyword_fields(client, options->date_order).and_then([&](std::string date_order) {
+          options->date_order = std::move(date_order);
+          return update_passages(client, std::move(request), *options);
+        });
+      });
   command->add_option("--set", options->assignments, "FIELD=VALUE; repeat a field to store a list")
       ->allow_extra_args(false);
   command->add_option("--remove", options->removed_fields, "Field to remove; repeatable")
