@@ -34,7 +34,7 @@ bool is_document_file(const std::filesystem::path& path);
 
 // Increase it with each change that gives some file other passages. A load stores it with each document, and
 // a sync reads an unchanged file again if its documents have a lower one. Release 0.3.0 has version 1.
-inline constexpr uint32_t kReaderVersion = 1;
+inline constexpr uint32_t kReaderVersion = 2;
 
 // Reads a file or a pipe once. Fails with kTooLarge beyond kMaxFileBytes, and otherwise with kIoError.
 [[nodiscard]] Result<std::string> read_document_bytes(const std::filesystem::path& path);

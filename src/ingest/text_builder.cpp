@@ -22,41 +22,19 @@ bool is_ordinal_suffix(std::string_view text) {
   return std::ranges::count(suffixes, absl::AsciiStrToLower(std::string(text))) != 0;
 }
 
-// True if a number after text would be an exponent, as in "10" or "m".
-bool ends_with_base(std::string_view text) {
-  const size_t word_begin =
-      text.size() - (std::find_if_not(text.rbegin(), text.rbegin() + std::min<size_t>(text.size(), 4),
-                                      absl::ascii_isalnum) -
-                     text.rbegin());
-  const Words bases{"10", "2", "m", "cm", "mm", "km", "ft"};
-  return std::ranges::count(bases, text.substr(word_begin)) != 0 &&
-         !text.substr(0, word_begin).ends_with('.');
+// A point or comma before a digit would continue a number.
+bool starts_with_closing_punctuation(std::string_view text) {
+  return starts_with_any(text, {"/", ")", "]", "%", ";", ":"}) ||
+         (starts_with_any(text, {".", ","}) && (text.size() == 1 || !absl::ascii_isdigit(text[1])));
 }
 
 }  // namespace
-
-bool is_note_mark(std::string_view text) {
-  constexpr size_t kMaxMarkBytes = 12;
-  if (text.size() > kMaxMarkBytes) {
-    return false;
-  }
-  bool has_mark = false;
-  while (!text.empty()) {
-    const auto character = static_cast<char32_t>(consume_code_point(text));
-    if (std::u32string_view(U"0123456789*∗†‡").find(character) != std::u32string_view::npos) {
-      has_mark = true;
-    } else if (std::u32string_view(U",()[]").find(character) == std::u32string_view::npos) {
-      return false;
-    }
-  }
-  return has_mark;
-}
 
 void TextBuilder::append_text(std::string_view text) {
   while (!text.empty() && !is_too_large()) {
     const auto is_visible_ascii = [](char byte) { return byte > ' ' && byte < '\x7F'; };
     if (const size_t length = std::ranges::find_if_not(text, is_visible_ascii) - text.begin(); length != 0) {
-      apply_pending_events();
+      apply_pending_events(text);
       result_.text += text.substr(0, length);
       text.remove_prefix(length);
       continue;
@@ -71,7 +49,7 @@ void TextBuilder::append_text(std::string_view text) {
       request_separator(Separator::kSpace);
       continue;
     }
-    apply_pending_events();
+    apply_pending_events(character);
     const bool is_bullet =
         kPrivateBullets.find(static_cast<char32_t>(code_point)) != std::u32string_view::npos;
     result_.text += is_bullet ? "•" : character;
@@ -87,19 +65,50 @@ void TextBuilder::append_superscript(std::string_view text) {
     return;
   }
   const bool is_punctuation = word.size() == 1 && measure_punctuation(word, 0) != 0;
-  request_separator(is_punctuation ? Separator::kNone : Separator::kSpace);
-  if (!follows_text || !is_note_mark(word) || ends_with_base(result_.text)) {
-    append_text(word);
-    request_separator(Separator::kSpace);
+  request_separator(is_punctuation ? Separator::kNone : Separator::kWordEnd);
+  append_text(text);
+  end_word();
+}
+
+void TextBuilder::append_subscript(std::string_view text) {
+  if (!text.empty() && absl::ascii_isdigit(text.front()) && !result_.text.empty() &&
+      absl::ascii_isdigit(result_.text.back())) {
+    end_word();
+  }
+  append_text(text);
+}
+
+void TextBuilder::append_struck_text(std::string_view text) {
+  if (!is_too_large()) {
+    struck_text_ += text;
   }
 }
 
+void TextBuilder::end_struck_text() {
+  if (struck_text_.empty()) {
+    return;
+  }
+  const std::string text = std::exchange(struck_text_, {});
+  if (trim_white_space(text).size() != text.size()) {
+    request_separator(Separator::kSpace);
+  }
+  TextBuilder note;
+  note.append_text(text);
+  add_note(std::move(note).flatten_text());
+}
+
+void TextBuilder::end_word() {
+  request_separator(Separator::kWordEnd);
+}
+
 void TextBuilder::start_line() {
+  end_struck_text();
   // Two line breaks leave a blank line.
   request_separator(pending_separator_ == Separator::kLine ? Separator::kParagraph : Separator::kLine);
 }
 
 void TextBuilder::start_paragraph(ParagraphStyle style) {
+  end_struck_text();
   request_separator(Separator::kParagraph);
   pending_style_ =
       style.is_heading || style.clause_level != 0 ? std::optional(std::move(style)) : std::nullopt;
@@ -146,10 +155,11 @@ void TextBuilder::add_margin(std::string text) {
 }
 
 bool TextBuilder::is_too_large() const {
-  return result_.text.size() + note_bytes_ > kMaxDocumentBytes;
+  return result_.text.size() + note_bytes_ + struck_text_.size() > kMaxDocumentBytes;
 }
 
 Result<StructuredText> TextBuilder::finish_text() && {
+  end_struck_text();
   if (is_too_large()) {
     return make_error(ErrorCode::kTooLarge, "the text exceeds the limit of {} bytes ({} MiB)",
                       kMaxDocumentBytes, kMaxDocumentBytes >> 20);
@@ -158,6 +168,7 @@ Result<StructuredText> TextBuilder::finish_text() && {
 }
 
 std::string TextBuilder::flatten_text() && {
+  end_struck_text();
   for (const StructuredText::Note& note : result_.notes) {
     append_barrier();
     result_.text += (result_.text.empty() ? "" : "\n\n") + note.text;
@@ -170,14 +181,17 @@ void TextBuilder::request_separator(Separator separator) {
 }
 
 void TextBuilder::append_barrier() {
+  end_struck_text();
   if (!result_.text.empty() && !result_.text.ends_with(kPhraseBarrier)) {
     result_.text += kPhraseBarrier;
   }
 }
 
-void TextBuilder::apply_pending_events() {
-  static constexpr std::array<std::string_view, 6> kSeparatorTexts{"", " ", "\n", "\n\n", "\t", "\n\n"};
-  if (pending_separator_ != Separator::kNone && !result_.text.empty()) {
+void TextBuilder::apply_pending_events(std::string_view next_text) {
+  end_struck_text();
+  static constexpr std::array<std::string_view, 7> kSeparatorTexts{"", " ", " ", "\n", "\n\n", "\t", "\n\n"};
+  if (pending_separator_ != Separator::kNone && !result_.text.empty() &&
+      (pending_separator_ != Separator::kWordEnd || !starts_with_closing_punctuation(next_text))) {
     result_.text += kSeparatorTexts[static_cast<size_t>(pending_separator_)];
   }
   pending_separator_ = Separator::kNone;

@@ -17,8 +17,14 @@ class TextBuilder {
  public:
   // Each run of white space and control characters becomes one space. Drops invalid bytes and soft hyphens.
   void append_text(std::string_view text);
-  // Joins an ordinal's suffix to its number, drops a footnote mark, and makes anything else its own word.
+  // Joins an ordinal's suffix to its number, and makes anything else its own word.
   void append_superscript(std::string_view text);
+  // Joins text to the word before it, unless that would lengthen a number.
+  void append_subscript(std::string_view text);
+  // Successive calls within a paragraph give one note, so that the sentence reads as amended.
+  void append_struck_text(std::string_view text);
+  // Requests a space, unless punctuation follows that separates the words anyway.
+  void end_word();
 
   void start_line();
   void start_paragraph(ParagraphStyle style = {});
@@ -44,24 +50,23 @@ class TextBuilder {
 
  private:
   // In ascending order of precedence.
-  enum class Separator : uint8_t { kNone, kSpace, kLine, kParagraph, kCell, kRow };
+  enum class Separator : uint8_t { kNone, kWordEnd, kSpace, kLine, kParagraph, kCell, kRow };
 
   void request_separator(Separator separator);
   void append_barrier();
-  void apply_pending_events();
+  void apply_pending_events(std::string_view next_text);
+  void end_struck_text();
   uint32_t get_offset() const { return static_cast<uint32_t>(result_.text.size()); }
 
   StructuredText result_;
   absl::flat_hash_set<std::string> margin_texts_;
   size_t note_bytes_ = 0;
+  std::string struck_text_;
   Separator pending_separator_ = Separator::kNone;
   std::optional<ParagraphStyle> pending_style_;
   uint32_t pending_page_ = 0;
   size_t row_depth_ = 0;
   std::optional<uint32_t> row_begin_;  // Set once the outermost row has text.
 };
-
-// True for superscript text that may refer to a note, such as "12", "3,4" or "*".
-bool is_note_mark(std::string_view text);
 
 }  // namespace driftless

@@ -1,9 +1,8 @@
-"""Text that the PDF, Word and e-mail readers lose, invent or garble."""
+"""Text that the PDF and e-mail readers lose, invent or garble."""
 
 from email.message import EmailMessage
 
 import pytest
-from support.docx import make_paragraph, write_docx
 from support.pdf import write_pdf
 
 pytestmark = pytest.mark.xdist_group("reader_bugs")
@@ -69,22 +68,6 @@ def test_pdf_with_staggered_columns_keeps_its_words(shared_cluster, tmp_path):
     assert [word for word in words if not has_phrase(shared_cluster, path, word)] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 607: a watermark is dropped")
-def test_word_file_keeps_its_watermark(shared_cluster, tmp_path):
-    watermark = (
-        '<w:r><w:pict><v:shape xmlns:v="urn:schemas-microsoft-com:vml" id="PowerPlusWaterMarkObject1">'
-        '<v:textpath string="Superseded draft"/></v:shape></w:pict></w:r>'
-    )
-    section = (
-        '<w:sectPr><w:headerReference w:type="default" r:id="header" '
-        'xmlns:r="http://schemas.openxmlformats.org/officeDocument/2006/relationships"/></w:sectPr>'
-    )
-    path = tmp_path / "draft.docx"
-    write_docx(path, make_paragraph("The rent is due.") + section, header=make_paragraph(watermark))
-    load_file(shared_cluster, path)
-    assert has_phrase(shared_cluster, path, "superseded draft")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 608: the words of HTML blocks are fused")
 def test_html_email_separates_its_blocks(shared_cluster, tmp_path):
     html = "<section>Notice of Termination</section><section>Licence ends in June</section>"
@@ -103,10 +86,9 @@ def test_email_with_an_undecodable_attachment_is_loaded(shared_cluster, tmp_path
     assert has_phrase(shared_cluster, path, "accept your offer")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 615: comments are omitted silently")
-def test_word_comment_is_stored_or_reported(shared_cluster, tmp_path):
-    body = make_paragraph("The rent is due.", '<w:r><w:commentReference w:id="1"/></w:r>')
-    comments = f'<w:comment w:id="1">{make_paragraph("The landlord waives this.")}</w:comment>'
-    write_docx(path := tmp_path / "commented.docx", body, comments=comments)
-    diagnostics = load_file(shared_cluster, path)
-    assert path.name in diagnostics or has_phrase(shared_cluster, path, "landlord waives")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 615: a file with missing text loads with 0"
+)
+def test_pdf_with_a_page_without_text_fails_its_load(shared_cluster, tmp_path):
+    write_pdf(path := tmp_path / "signed.pdf", [[(72, 500, "The rent is due.")], [(72, 400, "It ends.")], []])
+    assert shared_cluster.run_command("load", "--documents", path, check=False).returncode == 1

@@ -2,7 +2,6 @@
 
 import csv
 import io
-import re
 
 import pytest
 from support.documents import write_documents
@@ -38,16 +37,12 @@ def test_phrase_ignores_the_stroke_of_a_letter(shared_cluster):
     assert shared_cluster.client.count_passages(contains=["court in Lodz"]) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 613: the number 1.10 is read as a price")
-def test_inline_clauses_from_ten_get_no_wrong_number(shared_cluster):
-    clauses = [
-        f"1.{number}" + f" The Tenant shall perform duty {number} at its own cost." * 10
-        for number in range(1, 21)
-    ]
-    write_documents(shared_cluster, {"id": "inline", "text": " ".join(clauses)})
-    passages = shared_cluster.client.send_request("GET", "/v1/document?id=inline").expect_json()["passages"]
-    for passage in passages:
-        assert passage.get("clause") in (None, "1." + re.search(r"duty (\d+)", passage["text"])[1])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 613: the start of a phrase is not marked")
+def test_highlight_marks_a_phrase_that_continues_in_the_next_passage(shared_cluster):
+    write_documents(shared_cluster, {"id": "marked", "passages": ["Rent is due without force", "majeure."]})
+    conditions = {"contains": ["force majeure", "rent"], "highlight": True}
+    passages = list(shared_cluster.client.list_passages({"document": "marked"}, **conditions))
+    assert len(passages[0]["highlights"]) == 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 707: a convertible cell has no apostrophe")

@@ -1,15 +1,19 @@
 #include "ingest/docx/docx_reader.h"
 
-#include <absl/strings/ascii.h>
-#include <utf8proc.h>
-
 #include <algorithm>
 #include <cstdlib>
+#include <set>
 
 #include "common/text.h"
+#include "ingest/code_points.h"
+#include "ingest/docx/word_bindings.h"
+#include "ingest/docx/word_equations.h"
+#include "ingest/docx/word_fields.h"
+#include "ingest/docx/word_margins.h"
 #include "ingest/docx/word_numbering.h"
 #include "ingest/docx/word_package.h"
 #include "ingest/docx/word_page_counter.h"
+#include "ingest/splitting/punctuation.h"
 #include "ingest/text_builder.h"
 
 namespace driftless {
@@ -19,14 +23,26 @@ using NoteTable = absl::flat_hash_map<std::string_view, pugi::xml_node>;
 
 // What the stories of one file share.
 struct WordContext {
-  explicit WordContext(const WordParts& parts) : styles(parts.styles), numbering(parts.numbering, styles) {}
+  explicit WordContext(const WordParts& word_parts)
+      : parts(word_parts), styles(parts.styles), numbering(parts.numbering, styles) {}
 
+  void add_warning(std::string warning) {
+    constexpr size_t kMaxWarningCount = 10;
+    if (warnings.size() < kMaxWarningCount) {
+      warnings.insert(std::move(warning));
+    }
+  }
+
+  const WordParts& parts;
   const WordStyles styles;
   WordNumbering numbering;
   // By ID. A note is removed when it is read, so that references cannot multiply it.
   NoteTable footnotes;
   NoteTable endnotes;
-  bool has_foreign_content = false;
+  NoteTable comments;
+  size_t note_depth = 0;
+  std::set<pugi::xml_node> read_graphics;
+  std::set<std::string> warnings;
 };
 
 NoteTable index_notes(pugi::xml_node root) {
@@ -57,19 +73,60 @@ bool joins_next_paragraph(pugi::xml_node paragraph) {
   return is_deleted(paragraph.child("pPr").child("rPr")) && !find_next_paragraph(paragraph).empty();
 }
 
+bool is_one_of(std::string_view name, Words names) {
+  return std::ranges::count(names, name) != 0;
+}
+
 bool is_page_field(std::string_view instruction) {
-  instruction = trim_white_space(instruction);
-  const std::string name =
-      absl::AsciiStrToUpper(std::string(instruction.substr(0, instruction.find_first_of(" \\"))));
-  return name == "PAGE" || name == "NUMPAGES" || name == "SECTIONPAGES";
+  return is_one_of(get_field_name(instruction), {"PAGE", "NUMPAGES", "SECTIONPAGES"});
+}
+
+// Word shows neither the character data of these elements nor their children.
+bool is_invisible_element(std::string_view name) {
+  return name.ends_with("Pr") ||
+         is_one_of(name, {"rt", "delText", "delInstrText", "fldData", "binData", "positionH", "positionV",
+                          "sizeRelH", "sizeRelV", "posOffset", "tblPrEx", "tblGrid", "extLst", "ClientData",
+                          "shapetype"});
+}
+
+// The children of a run that show no text, or whose content is read like any other.
+bool is_known_run_content(std::string_view name) {
+  return is_one_of(name, {"softHyphen", "footnoteRef", "endnoteRef", "annotationRef", "separator",
+                          "continuationSeparator", "pgNum", "drawing", "pict", "ruby", "ins", "moveTo",
+                          "bookmarkStart", "bookmarkEnd", "proofErr"});
+}
+
+// Converts the private characters that Word writes for the font Symbol.
+std::string decode_symbol_text(std::string_view text) {
+  std::string decoded;
+  while (!text.empty()) {
+    const int32_t code_point = consume_code_point(text);
+    decoded += encode_code_point(code_point >= 0xF000 ? decode_symbol_font(code_point) : code_point);
+  }
+  return decoded;
+}
+
+// The alternatives show the same content. Returns the first that has it as text.
+pugi::xml_node select_alternative(pugi::xml_node content) {
+  const auto has_text = [](pugi::xml_node alternative) {
+    return !alternative
+                .find_node([](pugi::xml_node node) {
+                  return is_one_of(node.name(), {"t", "textpath", "symEx", "relIds", "chart"});
+                })
+                .empty();
+  };
+  const pugi::xml_node alternative = content.find_child(has_text);
+  return alternative.empty() ? content.first_child() : alternative;
 }
 
 // Reads one story: the body, a note, a text box, a header or a footer.
 class StoryReader {
  public:
-  // body is null for any other story.
-  explicit StoryReader(WordContext& context, pugi::xml_node body = {})
-      : context_(context), is_body_(!body.empty()), pages_(body) {}
+  StoryReader(WordContext& context, pugi::xml_node root)
+      : context_(context),
+        root_(root),
+        is_body_(std::string_view(root.name()) == "body"),
+        pages_(is_body_ ? root : pugi::xml_node()) {}
 
   void read_children(pugi::xml_node parent) {
     for (pugi::xml_node child = parent.first_child(); !child.empty() && !builder_.is_too_large();
@@ -78,8 +135,21 @@ class StoryReader {
     }
   }
 
-  std::string read_flat_text(pugi::xml_node root) && {
-    read_children(root);
+  std::string read_flat_text() && {
+    read_children(root_);
+    flush_superscript();
+    return std::move(builder_).flatten_text();
+  }
+
+  // The root is that of a chart or a SmartArt diagram.
+  std::string read_graphic_text() && {
+    const bool shows_values =
+        !root_
+             .find_node([](pugi::xml_node node) {
+               return std::string_view(node.name()) == "showVal" && is_switched_on(node);
+             })
+             .empty();
+    read_graphic_labels(root_, shows_values);
     return std::move(builder_).flatten_text();
   }
 
@@ -89,29 +159,119 @@ class StoryReader {
  private:
   struct Field {
     std::string instruction;
-    bool hides_text = true;  // Until its result starts.
+    pugi::xml_node form_data;
+    bool is_visible = false;
+    bool is_in_result = false;
+    bool hides_result = false;
+    size_t earlier_text_count = 0;
   };
+
+  void read_graphic_labels(pugi::xml_node parent, bool shows_values) {
+    for (const pugi::xml_node child : parent.children()) {
+      const std::string_view name = child.name();
+      if (name == "p") {
+        read_paragraph(child);
+      } else if (name == "v") {
+        builder_.append_text(child.text().get());
+        builder_.add_barrier();
+      } else if (name != "val" || shows_values) {
+        read_graphic_labels(child, shows_values);
+      }
+      if (name == "t" || name == "rich") {
+        builder_.add_barrier();
+      }
+    }
+  }
+
+  bool is_visible() const { return deletion_depth_ == 0 && !run_properties_.is_hidden.value_or(false); }
 
   void read_element(pugi::xml_node element) {
     const std::string_view name = element.name();
-    if (name == "p") {
-      read_paragraph(element);
-    } else if (name == "r") {
+    if (name == "r") {
       read_run(element);
+    } else if (name == "t" || name == "instrText") {
+      append_text(element.text().get(), /*is_code=*/name != "t");
+    } else if (element.type() != pugi::node_element) {
+      // The character data of an element that is not known here.
+      if (!is_blank(element.value())) {
+        append_separate_word(element.value());
+      }
+    } else if (name == "p") {
+      read_paragraph(element);
+    } else if (name == "fldChar") {
+      read_field_character(element);
+    } else if (name == "del" || name == "moveFrom") {
+      ++deletion_depth_;  // It may hold one end of a field.
+      read_children(element);
+      --deletion_depth_;
+    } else if (name == "lastRenderedPageBreak") {
+      if (deletion_depth_ == 0) {
+        pages_.add_recorded_break();
+      }
     } else if (name == "tr") {
       read_row(element);
-    } else if (name == "txbxContent") {
-      builder_.add_note(StoryReader(context_).read_flat_text(element));
-    } else if (name == "AlternateContent") {
-      read_children(element.first_child());  // The alternatives have the same text.
     } else if (name == "tc") {
       read_cell(element);
-    } else if (name == "altChunk") {
-      context_.has_foreign_content = true;
-    } else if (name != "del" && name != "moveFrom" && name != "rt" && !name.ends_with("Pr") &&
-               !(name == "fldSimple" && !is_body_ && is_page_field(element.attribute("instr").value()))) {
+    } else if (name == "fldSimple") {
+      begin_field({.instruction = element.attribute("instr").value()});
+      start_field_result();
       read_children(element);
+      end_field(/*has_stored_result=*/!element.first_child().empty());
+    } else if (name == "sdt") {
+      read_content_control(element);
+    } else if (name == "AlternateContent") {
+      read_children(select_alternative(element));
+    } else if (is_invisible_element(name) || (is_visible() && code_field_indexes_.empty() &&
+                                              (read_character(element) || read_reference(element)))) {
+      return;
+    } else if (name == "oMath" || equation_depth_ != 0) {
+      read_equation_element(element);
+    } else {
+      read_other_element(element);
     }
+  }
+
+  void read_other_element(pugi::xml_node element) {
+    const std::string_view name = element.name();
+    const bool is_shown = is_visible() && code_field_indexes_.empty();
+    if (!is_shown && is_one_of(name, {"drawing", "pict", "object"})) {
+      return;
+    }
+    const size_t earlier_text_count = text_count_;
+    read_children(element);
+    if (is_shown && text_count_ == earlier_text_count && std::string_view(element.parent().name()) == "r" &&
+        !is_known_run_content(name)) {
+      context_.add_warning(fmt::format("the file has no text for its element <{}>",
+                                       make_printable(abbreviate_text(name, 40))));
+    }
+  }
+
+  void read_equation_element(pugi::xml_node element) {
+    const EquationMarks marks = get_equation_marks(element);
+    const auto end_word = [&] {
+      if (marks.is_separate && is_visible()) {
+        flush_superscript();
+        builder_.end_word();
+      }
+    };
+    ++equation_depth_;
+    end_word();
+    append_text(marks.prefix);
+    read_children(element);
+    append_text(marks.suffix);
+    end_word();
+    --equation_depth_;
+  }
+
+  void read_content_control(pugi::xml_node control) {
+    const std::string_view text = find_bound_text(context_.parts, control.child("sdtPr"));
+    if (text.empty() || bound_text_) {
+      read_children(control);
+      return;
+    }
+    bound_text_ = text;
+    read_children(control);
+    append_text(*std::exchange(bound_text_, std::nullopt));
   }
 
   void read_paragraph(pugi::xml_node paragraph) {
@@ -129,6 +289,13 @@ class StoryReader {
       builder_.start_row();
     }
     read_children(paragraph);
+    // The label may be all of a heading, or have a cell of its own. An empty item of a bulleted list is none.
+    if (!joins_next_paragraph_ && code_field_indexes_.empty() && is_visible() &&
+        !paragraph_properties_.is_hidden.value_or(false) &&
+        !is_switched_on(element.child("rPr").child("vanish")) &&
+        (label_.style.clause_level != 0 || label_.text.find_first_of("().") != std::string::npos)) {
+      start_text();
+    }
     flush_superscript();
     if (is_contents_entry) {
       builder_.end_row();
@@ -162,70 +329,148 @@ class StoryReader {
   }
 
   void read_run(pugi::xml_node run) {
-    const WordProperties properties = context_.styles.resolve_run(run, paragraph_properties_);
+    const WordProperties outer_properties =
+        std::exchange(run_properties_, context_.styles.resolve_run(run, paragraph_properties_));
     // The run of such a reference holds its mark, such as "*".
     const bool is_mark = run.child("footnoteReference").attribute("customMarkFollows").as_bool() ||
                          run.child("endnoteReference").attribute("customMarkFollows").as_bool();
     for (const pugi::xml_node child : run.children()) {
-      const std::string_view name = child.name();
-      if (name == "fldChar") {
-        read_field_character(child.attribute("fldCharType").value());
-      } else if (name == "instrText" && !fields_.empty()) {
-        fields_.back().instruction += child.text().get();
-      } else if (name == "lastRenderedPageBreak") {
-        pages_.add_recorded_break();
-      } else if (hiding_field_count_ == 0 && !properties.is_hidden.value_or(false) &&
-                 !(is_mark && (name == "t" || name == "sym"))) {
-        read_run_content(child, properties.is_superscript.value_or(false));
+      if (!is_mark || !is_one_of(child.name(), {"t", "sym"})) {
+        read_element(child);
       }
     }
+    run_properties_ = outer_properties;
   }
 
-  void read_run_content(pugi::xml_node element, bool is_superscript) {
+  // Each of these two returns false for any other kind of element.
+  bool read_character(pugi::xml_node element) {
     const std::string_view name = element.name();
-    if (name == "t") {
-      append_text(element.text().get(), is_superscript);
-    } else if (name == "tab" || name == "ptab") {
-      append_text(" ", /*is_superscript=*/false);
+    if (name == "tab" || name == "ptab") {
+      flush_superscript();
+      append_text(" ");
+      flush_superscript();
     } else if (name == "noBreakHyphen") {
-      append_text("-", is_superscript);
-    } else if (name == "sym") {
-      std::array<utf8proc_uint8_t, 4> bytes{};
-      const auto code_point =
-          static_cast<uint16_t>(std::strtoul(element.attribute("char").value(), nullptr, 16));
-      append_text(std::string(bytes.begin(), bytes.begin() + utf8proc_encode_char(code_point, bytes.data())),
-                  is_superscript);
+      append_text("-");
+    } else if (name == "sym" || name == "symEx") {
+      const auto code =
+          static_cast<int32_t>(std::strtoul(element.attribute("char").value(), nullptr, 16) & 0x1FFFFF);
+      const bool has_symbol_font = std::string_view(element.attribute("font").value()) == "Symbol";
+      append_text(encode_code_point(has_symbol_font ? decode_symbol_font(code) : code));
     } else if (name == "br" || name == "cr") {
       flush_superscript();
       builder_.start_line();
       if (std::string_view(element.attribute("type").value()) == "page") {
         pages_.add_explicit_break();
       }
-    } else if (name == "footnoteReference" || name == "endnoteReference") {
-      read_note(name == "footnoteReference" ? context_.footnotes : context_.endnotes,
-                element.attribute("id").value());
-    } else if (name != "rPr") {
-      read_element(element);
+    } else {
+      return false;
     }
+    return true;
   }
 
-  void read_field_character(std::string_view type) {
+  // Reads a text that stays out of the sentence.
+  bool read_reference(pugi::xml_node element) {
+    const std::string_view name = element.name();
+    if (name == "footnoteReference" || name == "endnoteReference") {
+      read_note(name == "footnoteReference" ? context_.footnotes : context_.endnotes, element);
+    } else if (name == "commentReference") {
+      read_note(context_.comments, element);
+    } else if (name == "txbxContent" || name == "txBody") {
+      builder_.add_note(StoryReader(context_, element).read_flat_text());
+    } else if (name == "textpath") {
+      TextBuilder word_art;
+      word_art.append_text(element.attribute("string").value());
+      builder_.add_note(std::move(word_art).flatten_text());
+    } else if (name == "relIds" || name == "chart") {
+      const pugi::xml_node part = find_related_part(context_.parts, element, name == "chart" ? "id" : "dm");
+      if (part.empty()) {
+        context_.add_warning(
+            "a chart or a diagram is not read: its data is missing or has an unknown format");
+      } else if (context_.read_graphics.insert(part).second &&
+                 !is_one_of(root_.name(), {"chartSpace", "dataModel"})) {
+        builder_.add_note(StoryReader(context_, part).read_graphic_text());
+      }
+    } else if (name == "altChunk" || name == "subDoc") {
+      context_.add_warning("an embedded file is not read: open and save the file in Word, which merges it");
+    } else if (name == "object") {
+      context_.add_warning("an embedded object is not read: save it as a file of its own");
+      read_children(element);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void read_field_character(pugi::xml_node element) {
+    const std::string_view type = element.attribute("fldCharType").value();
     if (type == "begin") {
-      fields_.emplace_back();
-      ++hiding_field_count_;
-    } else if (!fields_.empty()) {
-      Field& field = fields_.back();
-      // A header's page number is that of one arbitrary page.
-      const bool hides_text = type == "separate" && !is_body_ && is_page_field(field.instruction);
-      hiding_field_count_ +=
-          static_cast<int>(hides_text) - static_cast<int>(std::exchange(field.hides_text, hides_text));
-      fields_.resize(fields_.size() - (type == "end" ? 1 : 0));
+      if (!unclosed_fields_) {
+        unclosed_fields_ = find_unclosed_fields(root_);
+      }
+      if (!unclosed_fields_->contains(element)) {
+        begin_field({.form_data = element.child("ffData")});
+      }
+    } else if (type == "separate" && !fields_.empty()) {
+      start_field_result();
+    } else if (type == "end" && !fields_.empty()) {
+      end_field(/*has_stored_result=*/fields_.back().is_in_result);
     }
   }
 
-  void read_note(NoteTable& notes, std::string_view id) {
-    if (const auto note = is_body_ ? notes.extract(id) : NoteTable::node_type()) {
-      builder_.add_note(StoryReader(context_).read_flat_text(note.mapped()));
+  void begin_field(Field field) {
+    field.is_visible = is_visible();
+    field.earlier_text_count = text_count_;
+    code_field_indexes_.push_back(fields_.size());
+    fields_.push_back(std::move(field));
+  }
+
+  void start_field_result() {
+    if (Field& field = fields_.back(); !std::exchange(field.is_in_result, true)) {
+      code_field_indexes_.pop_back();
+      // A header's page number is that of one arbitrary page. The other field repeats the mark of a note.
+      field.hides_result = (!is_body_ && is_page_field(field.instruction)) ||
+                           (get_field_name(field.instruction) == "NOTEREF" &&
+                            field.instruction.find("\\f") != std::string::npos);
+      hiding_field_count_ += field.hides_result ? 1 : 0;
+      field.earlier_text_count = text_count_;
+    }
+  }
+
+  void end_field(bool has_stored_result) {
+    if (fields_.empty()) {
+      return;
+    }
+    start_field_result();
+    const Field field = std::move(fields_.back());
+    fields_.pop_back();
+    hiding_field_count_ -= field.hides_result ? 1 : 0;
+    if (!field.is_visible || field.hides_result || text_count_ != field.earlier_text_count) {
+      return;
+    }
+    const std::optional<std::string> text = evaluator_.compute_text(
+        field.instruction, field.form_data, paragraph_properties_.outline_level.value_or(kBodyOutlineLevel));
+    if (!text && !has_stored_result && code_field_indexes_.empty()) {
+      context_.add_warning(
+          fmt::format("the file has no text for a field of the type {}",
+                      make_printable(abbreviate_text(get_field_name(field.instruction), 40))));
+    }
+    const std::string name = get_field_name(field.instruction);
+    if (name == "EQ" || name.starts_with("AUTONUM")) {
+      append_separate_word(trim_white_space(text.value_or("")));
+    } else {
+      append_text(text.value_or(""));
+    }
+  }
+
+  void read_note(NoteTable& notes, pugi::xml_node reference) {
+    // A footnote may have a comment. Deeper references could nest without a bound.
+    if (context_.note_depth == 2) {
+      return;
+    }
+    if (const auto note = notes.extract(std::string_view(reference.attribute("id").value()))) {
+      ++context_.note_depth;
+      builder_.add_note(StoryReader(context_, note.mapped()).read_flat_text());
+      --context_.note_depth;
     }
   }
 
@@ -247,19 +492,62 @@ class StoryReader {
     }
   }
 
-  void append_text(std::string_view text, bool is_superscript) {
-    if (!is_blank(text)) {
-      start_text();
+  void append_separate_word(std::string_view text) {
+    flush_superscript();
+    builder_.end_word();
+    append_text(text);
+    builder_.end_word();
+  }
+
+  // is_code marks the text of a field's instruction, which is also the result of a field nested in one.
+  void append_text(std::string_view text, bool is_code = false) {
+    if (text.empty() || deletion_depth_ != 0) {
+      return;
     }
-    if (is_superscript) {
-      superscript_ += text;  // A word may span several runs.
+    if (!code_field_indexes_.empty()) {
+      // Bound values and nested fields could otherwise grow it beyond the file's size.
+      if (std::string& instruction = fields_[code_field_indexes_.back()].instruction;
+          instruction.size() < kMaxInstructionBytes) {
+        instruction += text.substr(0, kMaxInstructionBytes);
+      }
+      ++text_count_;
+      return;
+    }
+    if (is_code || hiding_field_count_ != 0 || !is_visible()) {
+      return;
+    }
+    ++text_count_;
+    if (bound_text_) {
+      text = std::exchange(*bound_text_, "");
+    }
+    if (run_properties_.has_symbol_font.value_or(false)) {
+      append_visible_text(decode_symbol_text(text));
     } else {
-      flush_superscript();
-      builder_.append_text(text);
+      append_visible_text(text);
     }
   }
 
-  // A paragraph without text shows no label, as in an unused line of a form.
+  void append_visible_text(std::string_view text) {
+    if (!is_blank(text)) {
+      start_text();
+    }
+    const std::string_view alignment = run_properties_.vertical_alignment.value_or("");
+    const bool is_struck = run_properties_.is_struck.value_or(false);
+    if (alignment == "superscript" && !is_struck) {
+      superscript_ += text;  // A word may span several runs.
+      return;
+    }
+    flush_superscript();
+    if (is_struck) {
+      builder_.append_struck_text(text);
+    } else if (alignment == "subscript" && !is_in_subscript_) {
+      builder_.append_subscript(text);
+    } else {
+      builder_.append_text(text);
+    }
+    is_in_subscript_ = alignment == "subscript";
+  }
+
   void start_text() {
     builder_.set_page(pages_.add_text());
     if (!std::exchange(has_paragraph_text_, true)) {
@@ -275,18 +563,31 @@ class StoryReader {
   }
 
   static constexpr int kBodyOutlineLevel = 9;
+  static constexpr size_t kMaxInstructionBytes = 1 << 16;
 
   WordContext& context_;
+  const pugi::xml_node root_;
   const bool is_body_;
   TextBuilder builder_;
 
   WordProperties paragraph_properties_;
+  WordProperties run_properties_;
   ListLabel label_;
   bool has_paragraph_text_ = false;
   bool joins_next_paragraph_ = false;
   std::string superscript_;
-  std::vector<Field> fields_;  // The open ones, the innermost last.
+  bool is_in_subscript_ = false;
+  size_t text_count_ = 0;  // Of the pieces of text so far.
+  size_t deletion_depth_ = 0;
+  size_t equation_depth_ = 0;
+  // Within a bound content control, the value that replaces its text. It is empty once it is written.
+  std::optional<std::string_view> bound_text_;
+
+  std::vector<Field> fields_;               // The open ones, the innermost last.
+  std::vector<size_t> code_field_indexes_;  // Of those that have not reached their result.
   int hiding_field_count_ = 0;
+  std::optional<std::set<pugi::xml_node>> unclosed_fields_;  // Computed at the first field.
+  WordFieldEvaluator evaluator_;
 
   WordPageCounter pages_;
 };
@@ -305,11 +606,12 @@ Result<FileText> read_word_document(const WordParts& parts) {
   WordContext context(parts);
   context.footnotes = index_notes(parts.footnotes);
   context.endnotes = index_notes(parts.endnotes);
+  context.comments = index_notes(parts.comments);
   StoryReader reader(context, body);
   reader.read_children(body);
   TextBuilder& builder = reader.get_builder();
-  for (const pugi::xml_node margin : parts.margins) {
-    builder.add_margin(StoryReader(context).read_flat_text(margin));
+  for (const pugi::xml_node margin : list_visible_margins(parts)) {
+    builder.add_margin(StoryReader(context, margin).read_flat_text());
   }
   Result<StructuredText> document = std::move(builder).finish_text();
   DRIFTLESS_RETURN_IF_ERROR(document);
@@ -320,10 +622,7 @@ Result<FileText> read_word_document(const WordParts& parts) {
   if (!reader.get_pages().is_reliable(parts.properties.child("Pages").text().as_uint())) {
     result.document.page_starts.clear();
   }
-  if (context.has_foreign_content) {
-    result.warnings.emplace_back(
-        "an embedded file is not read: open and save the file in Word, which merges it");
-  }
+  result.warnings.assign(context.warnings.begin(), context.warnings.end());
   return result;
 }
 

@@ -1,5 +1,6 @@
 #include "ingest/docx/word_package.h"
 
+#include <absl/strings/ascii.h>
 #include <zip.h>
 
 #include <algorithm>
@@ -23,6 +24,7 @@ using Archive = std::unique_ptr<zip_t, decltype(&zip_discard)>;
 struct Relationship {
   std::string type;  // The last segment of its URI, such as "styles".
   std::string part_name;
+  std::string id;
 };
 
 template <typename Node>
@@ -73,10 +75,13 @@ class PackageReader {
     if (main == relationships->end()) {
       return make_error(ErrorCode::kInvalidArgument, "the file is a ZIP archive, but no Word file");
     }
-    DRIFTLESS_RETURN_IF_ERROR(read_related_parts(*relationships));
-    DRIFTLESS_RETURN_IF_ERROR(read_relationships(main->part_name).and_then([&](const auto& related) {
-      return read_related_parts(related);
-    }));
+    DRIFTLESS_RETURN_IF_ERROR(read_related_parts(*relationships, {}));
+    const auto related = read_relationships(main->part_name);
+    DRIFTLESS_RETURN_IF_ERROR(related);
+    DRIFTLESS_RETURN_IF_ERROR(read_related_parts(*related, parts_.document));
+    DRIFTLESS_RETURN_IF_ERROR(read_graphics(*related, parts_.document));
+    read_data_stores(*relationships);
+    read_data_stores(*related);
     return std::move(parts_);
   }
 
@@ -146,8 +151,8 @@ class PackageReader {
       const std::string_view type = element.attribute("Type").value();
       const fs::path target = "/" / source_name.parent_path() / element.attribute("Target").value();
       if (std::string_view(element.attribute("TargetMode").value()) != "External") {
-        relationships.push_back(
-            {std::string(type.substr(type.rfind('/') + 1)), target.lexically_normal().relative_path()});
+        relationships.push_back({std::string(type.substr(type.rfind('/') + 1)),
+                                 target.lexically_normal().relative_path(), element.attribute("Id").value()});
       }
     }
     return relationships;
@@ -161,13 +166,16 @@ class PackageReader {
         {"numbering", &WordParts::numbering},
         {"footnotes", &WordParts::footnotes},
         {"endnotes", &WordParts::endnotes},
+        {"comments", &WordParts::comments},
+        {"settings", &WordParts::settings},
         {"extended-properties", &WordParts::properties},
         {"extendedProperties", &WordParts::properties},
     });
     for (const auto& [type, member] : kMembers) {
       if (type == relationship.type) {
-        const bool is_absent_metadata =
-            member == &WordParts::properties && locate_part(relationship.part_name) < 0;
+        const bool is_absent_metadata = (member == &WordParts::properties || member == &WordParts::settings ||
+                                         member == &WordParts::comments) &&
+                                        locate_part(relationship.part_name) < 0;
         return is_absent_metadata ? nullptr : &(parts_.*member);
       }
     }
@@ -175,15 +183,53 @@ class PackageReader {
                                                                           : nullptr;
   }
 
-  Status read_related_parts(const std::vector<Relationship>& relationships) {
+  // source is the root element of the part that has the relationships.
+  Status read_related_parts(const std::vector<Relationship>& relationships, pugi::xml_node source) {
     for (const Relationship& relationship : relationships) {
       if (pugi::xml_node* destination = select_destination(relationship)) {
         const Result<pugi::xml_node> root = read_part(relationship.part_name);
         DRIFTLESS_RETURN_IF_ERROR(root);
-        *destination = *root;
+        *destination = parts_.related_parts[{source, relationship.id}] = *root;
+        if (!source.empty()) {
+          DRIFTLESS_RETURN_IF_ERROR(
+              read_relationships(relationship.part_name).and_then([&](const auto& related) {
+                return read_graphics(related, *root);
+              }));
+        }
       }
     }
     return {};
+  }
+
+  Status read_graphics(const std::vector<Relationship>& relationships, pugi::xml_node source) {
+    for (const Relationship& relationship : relationships) {
+      if ((relationship.type == "chart" || relationship.type == "diagramData") &&
+          locate_part(relationship.part_name) >= 0) {
+        const Result<pugi::xml_node> root = read_part(relationship.part_name);
+        DRIFTLESS_RETURN_IF_ERROR(root);
+        parts_.related_parts[{source, relationship.id}] = *root;
+      }
+    }
+    return {};
+  }
+
+  // Like Word, it ignores an unreadable store, whose controls keep their last text.
+  void read_data_stores(const std::vector<Relationship>& relationships) {
+    for (const Relationship& relationship : relationships) {
+      if (relationship.type == "core-properties") {
+        parts_.data_stores["{6C3C8BC8-F283-45AE-878A-BAB7291924A1}"] =
+            read_part(relationship.part_name).value_or(pugi::xml_node());
+      } else if (relationship.type == "extended-properties") {
+        parts_.data_stores["{6668398D-A668-4E3E-A5EB-62B293D839F1}"] = parts_.properties;
+      } else if (relationship.type == "customXml") {
+        const auto related = read_relationships(relationship.part_name);
+        if (related && !related->empty()) {
+          const pugi::xml_node properties = read_part(related->front().part_name).value_or(pugi::xml_node());
+          parts_.data_stores[absl::AsciiStrToUpper(properties.attribute("itemID").value())] =
+              read_part(relationship.part_name).value_or(pugi::xml_node());
+        }
+      }
+    }
   }
 
   const Archive archive_;
@@ -212,6 +258,13 @@ Result<pugi::xml_node> parse_word_part(std::string_view xml, WordParts& parts) {
     return make_error(ErrorCode::kTooLarge, "nests elements deeper than the limit of {}", kMaxElementDepth);
   }
   return tree.document_element();
+}
+
+pugi::xml_node find_related_part(const WordParts& parts, pugi::xml_node element, const char* attribute_name) {
+  const auto part = parts.related_parts.find(
+      {element.root().find_child([](pugi::xml_node node) { return node.type() == pugi::node_element; }),
+       element.attribute(attribute_name).value()});
+  return part == parts.related_parts.end() ? pugi::xml_node() : part->second;
 }
 
 std::string_view get_child_value(pugi::xml_node parent, const char* child_name) {

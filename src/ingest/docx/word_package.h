@@ -1,8 +1,10 @@
 // The XML parts of a Word file, which is a ZIP archive (ECMA-376, part 2).
 #pragma once
 
+#include <map>
 #include <memory>
 #include <pugixml.hpp>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -17,8 +19,14 @@ struct WordParts {
   pugi::xml_node numbering;
   pugi::xml_node footnotes;
   pugi::xml_node endnotes;
-  pugi::xml_node properties;                               // The application's, with the page count.
-  std::vector<pugi::xml_node> margins;                     // Headers and footers.
+  pugi::xml_node comments;
+  pugi::xml_node settings;
+  pugi::xml_node properties;            // The application's, with the page count.
+  std::vector<pugi::xml_node> margins;  // Headers and footers.
+  // Headers, footers, charts and diagrams, by the root element of the part that refers to them, and the ID.
+  std::map<std::pair<pugi::xml_node, std::string>, pugi::xml_node> related_parts;
+  // The values of bound content controls, by the uppercase ID of their store.
+  std::map<std::string, pugi::xml_node> data_stores;
   std::vector<std::unique_ptr<pugi::xml_document>> trees;  // They own the elements.
 };
 
@@ -28,6 +36,9 @@ struct WordParts {
 // Parses one part into parts.trees, and returns its root element. Removes the namespace prefix from all
 // names, because files differ in their prefixes, and the elements that hold text have unique local names.
 [[nodiscard]] Result<pugi::xml_node> parse_word_part(std::string_view xml, WordParts& parts);
+
+// Returns the root element of the part whose ID is in an attribute of element, or else null.
+pugi::xml_node find_related_part(const WordParts& parts, pugi::xml_node element, const char* attribute_name);
 
 // Returns the attribute "val" of a child, or else "".
 std::string_view get_child_value(pugi::xml_node parent, const char* child_name);

@@ -28,8 +28,17 @@ void read_run_properties(pugi::xml_node element, WordProperties& properties) {
     properties.is_hidden = is_switched_on(vanish);
   }
   if (const std::string_view value = get_child_value(element, "vertAlign");
-      !properties.is_superscript && !value.empty()) {
-    properties.is_superscript = value == "superscript";
+      !properties.vertical_alignment && !value.empty()) {
+    properties.vertical_alignment = value;
+  }
+  const pugi::xml_node strike = element.child("strike");
+  const pugi::xml_node double_strike = element.child("dstrike");
+  if (!properties.is_struck && (!strike.empty() || !double_strike.empty())) {
+    properties.is_struck = is_switched_on(strike) || is_switched_on(double_strike);
+  }
+  if (const std::string_view font = element.child("rFonts").attribute("ascii").value();
+      !properties.has_symbol_font && !font.empty()) {
+    properties.has_symbol_font = font == "Symbol";
   }
 }
 
@@ -42,7 +51,9 @@ void inherit_properties(const WordProperties& base, WordProperties& properties) 
   inherit(&WordProperties::list_level);
   inherit(&WordProperties::outline_level);
   inherit(&WordProperties::is_hidden);
-  inherit(&WordProperties::is_superscript);
+  inherit(&WordProperties::is_struck);
+  inherit(&WordProperties::vertical_alignment);
+  inherit(&WordProperties::has_symbol_font);
   inherit(&WordProperties::is_contents_entry);
 }
 

@@ -16,7 +16,9 @@ struct WordProperties {
   std::string_view list_style_id;    // Of the style that sets list_id, if any.
   std::optional<int> outline_level;  // 0 to 8 for a heading.
   std::optional<bool> is_hidden;
-  std::optional<bool> is_superscript;
+  std::optional<bool> is_struck;
+  std::optional<std::string_view> vertical_alignment;  // Such as "superscript".
+  std::optional<bool> has_symbol_font;
   bool is_contents_entry = false;
 };
 

@@ -1,11 +1,14 @@
 #include "ingest/pdf/footnotes.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <cmath>
 
+#include "common/text.h"
 #include "ingest/pdf/paragraph_writer.h"
+#include "ingest/splitting/punctuation.h"
 #include "ingest/text_builder.h"
 
 namespace driftless {
@@ -22,6 +25,46 @@ struct Footnote {
 std::string_view remove_brackets(std::string_view mark) {
   mark.remove_prefix(std::min(mark.find_first_not_of("(["), mark.size()));
   return mark.substr(0, mark.find_last_not_of(").]") + 1);
+}
+
+// True for superscript text that may refer to a note, such as "12", "3,4" or "*".
+bool is_note_mark(std::string_view text) {
+  constexpr size_t kMaxMarkBytes = 12;
+  if (text.size() > kMaxMarkBytes) {
+    return false;
+  }
+  bool has_mark = false;
+  while (!text.empty()) {
+    const auto character = static_cast<char32_t>(consume_code_point(text));
+    if (std::u32string_view(U"0123456789*∗†‡").find(character) != std::u32string_view::npos) {
+      has_mark = true;
+    } else if (std::u32string_view(U",()[]").find(character) == std::u32string_view::npos) {
+      return false;
+    }
+  }
+  return has_mark;
+}
+
+// True if a number after text would be an exponent, as in "10" or "m".
+bool ends_with_base(std::string_view text) {
+  const size_t word_begin =
+      text.size() - (std::find_if_not(text.rbegin(), text.rbegin() + std::min<size_t>(text.size(), 4),
+                                      absl::ascii_isalnum) -
+                     text.rbegin());
+  const Words bases{"10", "2", "m", "cm", "mm", "km", "ft"};
+  return std::ranges::count(bases, text.substr(word_begin)) != 0 &&
+         !text.substr(0, word_begin).ends_with('.');
+}
+
+// Returns the marks of the notes to which superscript may refer.
+std::vector<std::string> list_marks(const PdfLine::Superscript& superscript) {
+  std::vector<std::string> marks;
+  if (superscript.offset != 0 && is_note_mark(superscript.text)) {
+    for (const absl::string_view mark : absl::StrSplit(superscript.text, ',', absl::SkipEmpty())) {
+      marks.emplace_back(remove_brackets({mark.data(), mark.size()}));
+    }
+  }
+  return marks;
 }
 
 bool is_below(const PdfLine& line, const PdfLine& other) {
@@ -42,11 +85,9 @@ class PageFootnoteFinder {
   explicit PageFootnoteFinder(PdfPage& page) : lines_(page.lines), page_height_(page.height) {
     for (PdfLine& line : lines_) {
       for (const PdfLine::Superscript& superscript : line.superscripts) {
-        if (superscript.offset == 0 || !is_note_mark(superscript.text)) {
-          continue;
-        }
-        for (const absl::string_view mark : absl::StrSplit(superscript.text, ',', absl::SkipEmpty())) {
-          references_.try_emplace(std::string(remove_brackets({mark.data(), mark.size()})), &line);
+        for (const std::string& mark : list_marks(superscript)) {
+          references_.try_emplace(mark, &line);
+          ++mark_counts_[mark];
         }
       }
     }
@@ -67,9 +108,31 @@ class PageFootnoteFinder {
         footnotes.back().lines.push_back(&line);
       }
     }
+    remove_marks();
   }
 
  private:
+  // Removes each superscript whose footnotes have all been found, unless it may be a part of a number.
+  void remove_marks() {
+    for (PdfLine& line : lines_) {
+      for (PdfLine::Superscript& superscript : line.superscripts) {
+        const std::string_view before = std::string_view(line.text).substr(0, superscript.offset);
+        const std::string_view after =
+            trim_white_space(std::string_view(line.text).substr(superscript.offset));
+        const std::vector<std::string> marks = list_marks(superscript);
+        const bool is_mark = !marks.empty() && !ends_with_base(before) &&
+                             !starts_with_any(after, {"/", "⁄"}) &&
+                             std::ranges::all_of(marks, [&](const std::string& mark) {
+                               return !references_.contains(mark) &&
+                                      (!absl::ascii_isdigit(before.back()) || mark_counts_[mark] == 1);
+                             });
+        if (is_mark) {
+          superscript.text.clear();  // It still separates the words around it.
+        }
+      }
+    }
+  }
+
   // Returns the line that refers to the footnote with which line starts, or else null.
   PdfLine* take_reference(const PdfLine& line) {
     const bool has_raised_mark = !line.superscripts.empty() && line.superscripts.front().offset == 0;
@@ -112,6 +175,7 @@ class PageFootnoteFinder {
   std::vector<PdfLine>& lines_;
   const float page_height_;
   absl::flat_hash_map<std::string, PdfLine*> references_;  // By mark, until its footnote is found.
+  absl::flat_hash_map<std::string, size_t> mark_counts_;
 };
 
 // Removes a legend or an unmarked note at the foot of the page, if it would interrupt a sentence.
@@ -153,10 +217,15 @@ void extract_footnotes(std::span<PdfPage> pages) {
   // A footnote may refer to a later one.
   for (auto footnote = footnotes.rbegin(); footnote != footnotes.rend(); ++footnote) {
     footnote->reference->notes.push_back(join_lines(footnote->lines));
+    for (PdfLine* line : footnote->lines) {
+      line->notes.clear();
+    }
   }
   for (const Footnote& footnote : footnotes) {
     for (PdfLine* line : footnote.lines) {
       line->text.clear();
+      // These refer to a footnote that the file draws earlier.
+      std::ranges::move(line->notes, std::back_inserter(pages[line->page - 1].margins));
     }
   }
   for (PdfPage& page : pages) {

@@ -337,6 +337,25 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
   return page;
 }
 
+std::string format_whole_line(const PdfLine& line) {
+  if (line.superscripts.empty()) {
+    return line.text;
+  }
+  TextBuilder builder;
+  append_whole_line(line, builder);
+  return std::move(builder).flatten_text();
+}
+
+void append_whole_line(const PdfLine& line, TextBuilder& builder) {
+  size_t offset = 0;
+  for (const PdfLine::Superscript& superscript : line.superscripts) {
+    builder.append_text(std::string_view(line.text).substr(offset, superscript.offset - offset));
+    builder.append_superscript(superscript.text);
+    offset = superscript.offset;
+  }
+  builder.append_text(std::string_view(line.text).substr(offset));
+}
+
 bool is_list_label(std::string_view word) {
   constexpr size_t kMaxLabelBytes = 12;
   if (word.empty() || word.size() > kMaxLabelBytes) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "ingest/pdf/word_boxes.h"
+#include "ingest/text_builder.h"
 
 namespace driftless {
 
@@ -34,6 +35,10 @@ struct PdfPage {
 };
 
 PdfPage group_page_lines(PageWords words, uint32_t page_number);
+
+// The text of line with its superscripts.
+std::string format_whole_line(const PdfLine& line);
+void append_whole_line(const PdfLine& line, TextBuilder& builder);
 
 // True for "8.1", "(a)", "iv." and a bullet.
 bool is_list_label(std::string_view word);

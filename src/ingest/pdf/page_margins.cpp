@@ -38,7 +38,8 @@ struct EdgeRow {
   float gap = INFINITY;  // To the next row inward, in the unit of kMinRecurringMarginGap.
   bool is_in_edge_zone = false;
   bool is_recurring = false;
-  bool has_number_in_word = false;  // Directly after a letter, where no page number stands.
+  std::vector<bool> is_page_number;  // For each of numbers.
+  bool has_number_in_word = false;   // Directly after a letter, where no page number stands.
   // These two need a line in the size of most lines of the page.
   bool continues_sentence = false;
   bool resembles_text = false;  // It continues a sentence, or is long.
@@ -46,11 +47,23 @@ struct EdgeRow {
 // From the edge inward.
 using EdgeRows = std::vector<EdgeRow>;
 
+int64_t parse_roman_page_number(std::string_view text) {
+  int64_t number = 0;
+  int64_t previous_value = 0;
+  for (const char letter : text) {
+    const int64_t value = letter == 'x' ? 10 : letter == 'v' ? 5 : letter == 'i' ? 1 : 0;
+    number += value - (previous_value < value ? 2 * previous_value : 0);
+    previous_value = value;
+  }
+  return number;
+}
+
 void parse_pattern(EdgeRow& row) {
   constexpr size_t kMaxRomanNumberBytes = 12;
   if (row.text.size() <= kMaxRomanNumberBytes &&
       row.text.find_first_not_of(row.is_in_edge_zone ? "ivx-–() " : "ivx-– ") == std::string::npos) {
     row.pattern = "#";  // A Roman page number.
+    row.numbers = {parse_roman_page_number(row.text)};
     return;
   }
   for (std::string_view rest = row.text; !rest.empty();) {
@@ -67,8 +80,48 @@ void parse_pattern(EdgeRow& row) {
 
 bool is_bare_number(const EdgeRow& row) {
   return std::ranges::count(row.pattern, '#') == 1 &&
-         row.pattern.find_first_not_of("#-–—[]|") == std::string::npos &&
-         (row.numbers.empty() || row.numbers.front() < 1000);
+         row.pattern.find_first_not_of("#-–—[]|") == std::string::npos && !row.numbers.empty() &&
+         row.numbers.front() < 1000;
+}
+
+// Marks the numbers that are the page's own: they count the pages while the rest of the row stays the same,
+// and unless they are bare, they do not exceed the page's position. That tells them from "Order 7001".
+void mark_page_numbers(EdgeRow& row, EdgeRow& later_row, int64_t page_number, int64_t page_distance) {
+  const auto counts_pages = [&](size_t index) {
+    return later_row.numbers[index] - row.numbers[index] == page_distance &&
+           (row.numbers[index] <= page_number || is_bare_number(row));
+  };
+  for (size_t index = 0; index < row.numbers.size(); ++index) {
+    if (row.numbers[index] != later_row.numbers[index] && !counts_pages(index)) {
+      return;
+    }
+  }
+  for (size_t index = 0; index < row.numbers.size(); ++index) {
+    if (counts_pages(index)) {
+      row.is_page_number[index] = later_row.is_page_number[index] = true;
+    }
+  }
+}
+
+// Rows with the same result are repeats. It is empty for a bare page number.
+std::string remove_page_numbers(const EdgeRow& row) {
+  if (is_bare_number(row) && row.is_page_number.front()) {
+    return "";
+  }
+  if (parse_clause_marker(row.text)) {
+    return row.text;
+  }
+  std::string text;
+  size_t number_index = 0;
+  for (std::string_view rest = row.text; !rest.empty();) {
+    if (const std::string_view digits = consume_digits(rest); !digits.empty()) {
+      text += row.is_page_number[number_index++] ? "#" : digits;
+    } else {
+      text += rest.front();
+      rest.remove_prefix(1);
+    }
+  }
+  return text;
 }
 
 float measure_text_height(const PdfPage& page) {
@@ -109,7 +162,7 @@ EdgeRows find_edge_rows(const PdfPage& page, Edge edge, float line_pitch) {
   for (EdgeRow& row : rows) {
     std::ranges::stable_sort(row.line_indexes, {}, [&](size_t index) { return page.lines[index].box.left; });
     for (const size_t index : row.line_indexes) {
-      row.text.append(row.text.empty() ? "" : " ").append(page.lines[index].text);
+      row.text.append(row.text.empty() ? "" : " ").append(format_whole_line(page.lines[index]));
       const PdfLine& line = page.lines[index];
       const bool has_text_size = std::abs(line.box.get_height() / text_height - 1) < kHeightTolerance;
       row.continues_sentence |=
@@ -118,6 +171,7 @@ EdgeRows find_edge_rows(const PdfPage& page, Edge edge, float line_pitch) {
           row.continues_sentence || (has_text_size && line.text.size() >= kMinTextLineBytes);
     }
     parse_pattern(row);
+    row.is_page_number.resize(row.numbers.size());
   }
   return rows;
 }
@@ -191,6 +245,8 @@ class EdgeAnalysis {
           for (EdgeRow& later_row : pages_[index + distance]) {
             if (is_same_margin(row, later_row, static_cast<int64_t>(distance), edge_)) {
               row.is_recurring = later_row.is_recurring = true;
+              mark_page_numbers(row, later_row, static_cast<int64_t>(index + 1),
+                                static_cast<int64_t>(distance));
             }
           }
         }
@@ -249,7 +305,7 @@ void extract_watermarks(std::span<PdfPage> pages) {
       const auto has_text = [&](size_t page_number) { return large_texts[page_number].contains(line.text); };
       const bool is_watermark = has_text(line.page) && (has_text(line.page - 1) || has_text(line.page + 1));
       if (is_watermark) {
-        page.margins.push_back(line.text);
+        page.margins.push_back(format_whole_line(line));
       }
       return is_watermark;
     });
@@ -262,7 +318,7 @@ void extract_margins(std::span<PdfPage> pages) {
   extract_watermarks(pages);
   const float line_pitch = measure_line_pitch(pages);
   const std::array analyses{EdgeAnalysis(pages, kTop, line_pitch), EdgeAnalysis(pages, kBottom, line_pitch)};
-  absl::flat_hash_set<std::string> kept_patterns;
+  absl::flat_hash_set<std::string> kept_texts{""};
   for (size_t page_index = 0; page_index < pages.size(); ++page_index) {
     PdfPage& page = pages[page_index];
     for (const Edge edge : {kTop, kBottom}) {
@@ -270,10 +326,7 @@ void extract_margins(std::span<PdfPage> pages) {
       const std::span<const EdgeRow> rows = analyses[edge].get_margin_rows(page_index);
       for (size_t index = 0; index < rows.size(); ++index) {
         const EdgeRow& row = rows[edge == kTop ? index : rows.size() - 1 - index];
-        const bool is_new =
-            !row.is_recurring ||
-            (!is_bare_number(row) &&
-             kept_patterns.insert(parse_clause_marker(row.text) ? row.text : row.pattern).second);
+        const bool is_new = !row.is_recurring || kept_texts.insert(remove_page_numbers(row)).second;
         margin += is_new ? row.text + " " : "";
         for (const size_t line_index : row.line_indexes) {
           page.lines[line_index].text.clear();

@@ -22,13 +22,7 @@ bool starts_unspaced(std::string_view text) {
 void ParagraphWriter::write_line(const PdfLine& line, float right_edge) {
   write_separator(line);
   builder_.set_page(line.page);
-  size_t offset = 0;
-  for (const PdfLine::Superscript& superscript : line.superscripts) {
-    builder_.append_text(std::string_view(line.text).substr(offset, superscript.offset - offset));
-    builder_.append_superscript(superscript.text);
-    offset = superscript.offset;
-  }
-  builder_.append_text(std::string_view(line.text).substr(offset));
+  append_whole_line(line, builder_);
   for (const std::string& note : line.notes) {
     builder_.add_note(note);
   }

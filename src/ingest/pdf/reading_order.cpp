@@ -114,10 +114,18 @@ std::string join_texts(const PageBlock& row) {
   std::string text;
   for (const BlockCell& cell : row.cells) {
     for (const PdfLine* line : cell.lines) {
-      text += line->text + " ";
+      text += format_whole_line(*line) + " ";
     }
   }
   return text;
+}
+
+// Whether blocks end with a table row, apart from lines within the columns of header.
+bool ends_within_table(std::span<const PageBlock> blocks, const PageBlock& header) {
+  const auto last = std::find_if(blocks.rbegin(), blocks.rend(), [&](const PageBlock& block) {
+    return block.has_several_cells() || !is_aligned(header, block);
+  });
+  return last != blocks.rend() && last->has_several_cells();
 }
 
 class OrderWriter {
@@ -150,14 +158,17 @@ class OrderWriter {
     }
     std::vector<PageBlock> page_blocks = find_blocks(lines, line_pitch_);
     bool follows_row = !blocks.empty() && blocks.back().has_several_cells();
+    const absl::flat_hash_set<std::string> previous_header_texts =
+        depth == 0 ? std::exchange(header_texts_, {}) : absl::flat_hash_set<std::string>();
     for (PageBlock& block : page_blocks) {
       // Each page may repeat the first row of a table.
       if (depth == 0 && block.has_several_cells() && (!follows_row || &block == page_blocks.data())) {
         const bool has_notes = std::ranges::any_of(block.cells, [](const BlockCell& cell) {
           return std::ranges::any_of(cell.lines, [](const PdfLine* line) { return !line->notes.empty(); });
         });
-        if (!header_texts_.insert(join_texts(block)).second && &block == page_blocks.data() && !has_notes &&
-            page_blocks.size() > 1) {
+        const std::string& text = *header_texts_.insert(join_texts(block)).first;
+        if (&block == page_blocks.data() && previous_header_texts.contains(text) && !has_notes &&
+            page_blocks.size() > 1 && ends_within_table(blocks, block)) {
           continue;
         }
       }
@@ -259,7 +270,7 @@ class OrderWriter {
   TextBuilder& builder_;
   const float line_pitch_;
   ParagraphWriter writer_;
-  absl::flat_hash_set<std::string> header_texts_;
+  absl::flat_hash_set<std::string> header_texts_;  // The first rows of the tables of the last page.
 };
 
 }  // namespace

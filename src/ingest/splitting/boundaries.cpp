@@ -381,8 +381,9 @@ class OutlineFinder {
       if ((kind == BoundaryKind::kSentence || follows_item) && absl::ascii_isdigit(after.front()) &&
           line.row == nullptr && !line.has_declared_clause) {
         const auto marker = parse_clause_marker(after);
-        if (marker && !marker->is_doubtful && (!follows_item || marker->depth == clause_depth) &&
-            clauses_.accept_marker(*marker, true)) {
+        if (marker &&
+            (!marker->is_doubtful || (marker->only_resembles_price && clauses_.is_next_number(*marker))) &&
+            (!follows_item || marker->depth == clause_depth) && clauses_.accept_marker(*marker, true)) {
           const bool follows_title = clause_offset != SIZE_MAX &&
                                      offset - clause_offset < kMaxPunctuatedHeadingBytes &&
                                      marker->depth > clause_depth;
@@ -390,7 +391,7 @@ class OutlineFinder {
           add_clause_start(after, marker->label, follows_title);
           clause_offset = offset;
           clause_depth = marker->depth;
-          offset = std::min(text.find(' ', after.data() - text.data()), text.size());
+          offset = std::min(text.find_first_not_of("0123456789.", after.data() - text.data()), text.size());
           scanned_offset = offset;
           lists_references = false;
         }

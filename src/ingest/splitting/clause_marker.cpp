@@ -72,8 +72,9 @@ std::optional<ClauseMarker> parse_numbered_clause(std::string_view text) {
   }
   marker.depth = get_clause_depth(marker.number.size());
   marker.label = start.substr(0, number_length);
-  marker.is_doubtful =
-      title.empty() || resembles_price || !is_separated || absl::ascii_isdigit(title.front());
+  const bool has_title = !title.empty() && is_separated && !absl::ascii_isdigit(title.front());
+  marker.is_doubtful = resembles_price || !has_title;
+  marker.only_resembles_price = resembles_price && has_title;
   // A particle follows a reference, as in "3.2.2的期限" (the term of 3.2.2). Chinese may set a space before
   // it. Japanese does not, and many titles start with "の".
   const bool is_reference =
@@ -224,18 +225,21 @@ bool ends_with_reference_word(std::string_view text) {
          (word.ends_with('.') && starts_with_lowercase(word));
 }
 
+bool ClauseSequence::is_next_number(const ClauseMarker& marker) const {
+  return std::ranges::any_of(
+      last_accepted_, [&](const ClauseNumber& previous) { return follows_number(previous, marker.number); });
+}
+
 bool ClauseSequence::accept_marker(const ClauseMarker& marker, bool is_position_doubtful) {
   const ClauseNumber& number = marker.number;
   if (number.empty()) {
     return !marker.is_doubtful && !is_position_doubtful;
   }
   const size_t kind_index = number.size() == 1 ? 0 : 1;
-  const auto is_followed = [&](const ClauseNumber& previous) { return follows_number(previous, number); };
   const bool is_first = std::ranges::all_of(last_accepted_, &ClauseNumber::empty) &&
                         (!marker.is_doubtful || std::ranges::count(number, 1) == std::ssize(number));
   const bool is_accepted = (!marker.is_doubtful && !is_position_doubtful) || is_first ||
-                           std::ranges::any_of(last_accepted_, is_followed) ||
-                           is_followed(last_rejected_[kind_index]);
+                           is_next_number(marker) || follows_number(last_rejected_[kind_index], number);
   last_rejected_[kind_index] = is_accepted ? ClauseNumber() : number;
   if (is_accepted) {
     last_accepted_[kind_index] = number;

@@ -18,6 +18,7 @@ struct ClauseMarker {
   // It may be an amount or a cross-reference, unless it continues the numbering.
   bool is_doubtful = false;
   std::string label;  // As the clause is cited: "14.2", "IV", "Schedule A" or "第十二条". It may be empty.
+  bool only_resembles_price = false;  // As "1.10 The rent" does. Nothing else makes it doubtful.
 };
 
 // Parses the start of text, which ends at the end of its line. Returns nothing for an evident amount, date or
@@ -36,6 +37,9 @@ class ClauseSequence {
   // Returns whether marker starts a clause. If it or its position is doubtful, that takes a number that
   // follows the previous one. Call it for each marker, in the document's order.
   bool accept_marker(const ClauseMarker& marker, bool is_position_doubtful);
+
+  // Whether marker follows an accepted number.
+  bool is_next_number(const ClauseMarker& marker) const;
 
  private:
   // The numbers with one level, and those with more: a numbered list does not end the clauses around it.

@@ -1,5 +1,7 @@
 #include "ingest/splitting/document_splitter.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <optional>
 #include <span>
@@ -10,6 +12,7 @@
 #include "ingest/plain_text.h"
 #include "ingest/splitting/boundaries.h"
 #include "ingest/splitting/punctuation.h"
+#include "ingest/splitting/token_check.h"
 
 namespace driftless {
 namespace {
@@ -21,11 +24,53 @@ constexpr size_t kMinLastParagraphBytes = 80;
 // A paragraph that exceeds kMaxCutBytes is rather cut before this size, so that no tiny rest remains.
 constexpr size_t kPreferredForcedCutBytes = 1500;
 
-// For a text that exceeds the limit and has no boundary: the last space, or else the last whole character.
-size_t find_cut_within_sentence(std::string_view text) {
-  if (const size_t space = text.find_last_of(" \t\n", kPreferredForcedCutBytes);
-      space != std::string_view::npos && space >= kMinParagraphBytes) {
-    return space;
+// Bounds the time for a text in which no cut keeps the tokens, such as one word that exceeds a passage.
+constexpr size_t kMaxUnsafeCutCount = 8;
+
+// Returns the last candidate up to the preferred size at which a cut changes no token, or else the first
+// beyond it.
+template <typename Predicate>
+std::optional<size_t> find_safe_cut(std::string_view text, size_t min_offset, TokenCheck& check,
+                                    const Predicate& is_candidate) {
+  size_t unsafe_count = 0;
+  const auto is_safe_cut = [&](size_t offset) {
+    if (unsafe_count == kMaxUnsafeCutCount || !is_candidate(offset)) {
+      return false;
+    }
+    ++unsafe_count;
+    return check.is_safe_cut(text, offset);
+  };
+  for (size_t offset = kPreferredForcedCutBytes; offset >= min_offset; --offset) {
+    if (is_safe_cut(offset)) {
+      return offset;
+    }
+  }
+  for (size_t offset = kPreferredForcedCutBytes + 1; offset <= kMaxCutBytes; ++offset) {
+    if (is_safe_cut(offset)) {
+      return offset;
+    }
+  }
+  return std::nullopt;
+}
+
+// For a text that exceeds the limit and has no usable boundary: a space, or else a position between whole
+// characters. It changes a token only if no cut can keep it.
+size_t find_cut_within_sentence(std::string_view text, TokenCheck& check) {
+  const auto follows_word = [&](size_t offset) {
+    std::string_view rest = text.substr(offset);
+    consume_code_point(rest);
+    return is_blank({text.data() + offset, rest.data()}) &&
+           trim_white_space(text.substr(0, offset)).size() == offset;
+  };
+  if (const auto offset = find_safe_cut(text, kMinParagraphBytes, check, follows_word)) {
+    return *offset;
+  }
+  const std::vector<bool> is_interior = check.mark_word_interiors(text.substr(0, kMaxSplitPassageBytes));
+  const auto is_between_words = [&](size_t offset) {
+    return !is_interior[offset] && is_character_boundary(text, offset);
+  };
+  if (const auto offset = find_safe_cut(text, 1, check, is_between_words)) {
+    return *offset;
   }
   for (size_t offset = kPreferredForcedCutBytes; offset >= kMinParagraphBytes; --offset) {
     if (is_character_boundary(text, offset)) {
@@ -40,9 +85,17 @@ size_t find_cut_within_sentence(std::string_view text) {
 }
 
 // Returns the end of the passage that starts at begin. boundaries are those after begin.
-size_t find_passage_end(std::string_view document, size_t begin, std::span<const Boundary> boundaries) {
+size_t find_passage_end(std::string_view document, size_t begin, std::span<const Boundary> boundaries,
+                        TokenCheck& check) {
+  size_t unsafe_count = 0;
+  const auto is_safe_cut = [&](size_t offset) {
+    const bool is_safe =
+        unsafe_count < kMaxUnsafeCutCount && check.is_safe_cut(document.substr(begin), offset - begin);
+    unsafe_count += is_safe ? 0 : 1;
+    return is_safe;
+  };
   std::optional<size_t> paragraph_offset;
-  std::tuple best_cut(BoundaryKind::kLine, false, size_t{0});
+  absl::InlinedVector<std::tuple<BoundaryKind, bool, size_t>, 32> cuts;
   for (size_t index = 0;; ++index) {
     const bool is_end = index == boundaries.size();
     const size_t offset = is_end ? document.size() : boundaries[index].offset;
@@ -53,23 +106,33 @@ size_t find_passage_end(std::string_view document, size_t begin, std::span<const
         (paragraph_offset && text_end - *paragraph_offset >= kMinLastParagraphBytes)) {
       break;
     }
-    if (kind == BoundaryKind::kClause) {
+    if (kind == BoundaryKind::kClause && (is_end || is_safe_cut(offset))) {
       return offset;
     }
-    if (kind == BoundaryKind::kParagraph && size_bytes >= kMinParagraphBytes && !paragraph_offset) {
+    if (kind == BoundaryKind::kParagraph && size_bytes >= kMinParagraphBytes && !paragraph_offset &&
+        is_safe_cut(offset)) {
       paragraph_offset = offset;
     }
     if (kind >= BoundaryKind::kTableRow || size_bytes >= kMinParagraphBytes) {
-      best_cut = std::max(best_cut, {kind, size_bytes <= kPreferredForcedCutBytes, offset});
+      cuts.emplace_back(kind, size_bytes <= kPreferredForcedCutBytes, offset);
     }
   }
-  const size_t end = paragraph_offset.value_or(std::get<size_t>(best_cut));
-  return end != 0 ? end : begin + find_cut_within_sentence(document.substr(begin));
+  if (paragraph_offset) {
+    return *paragraph_offset;
+  }
+  std::ranges::sort(cuts, std::greater());
+  for (const auto& [kind, is_preferred, offset] : cuts) {
+    if (is_safe_cut(offset)) {
+      return offset;
+    }
+  }
+  return begin + find_cut_within_sentence(document.substr(begin), check);
 }
 
 // Returns the passages as views of document.
 std::vector<std::string_view> cut_text(std::string_view document, std::span<const Boundary> boundaries) {
   std::vector<std::string_view> passages;
+  TokenCheck check;
   std::string_view rest = trim_white_space(document);
   const std::string_view text(document.data(), rest.data() + rest.size());
   while (!rest.empty()) {
@@ -77,7 +140,7 @@ std::vector<std::string_view> cut_text(std::string_view document, std::span<cons
     while (!boundaries.empty() && boundaries.front().offset <= begin) {
       boundaries = boundaries.subspan(1);
     }
-    const size_t length = find_passage_end(text, begin, boundaries) - begin;
+    const size_t length = find_passage_end(text, begin, boundaries, check) - begin;
     passages.push_back(trim_white_space(rest.substr(0, length)));
     rest = trim_white_space(rest.substr(length));
   }
@@ -127,7 +190,12 @@ class PassageWriter {
 
   void add_passage(std::string_view text, const PassageLayout& layout) {
     std::string& passage = passages_.emplace_back(text);
-    std::ranges::replace(passage, '\f', '\n');
+    if (text.find('\f') != std::string_view::npos) {
+      std::ranges::replace(passage, '\f', '\n');
+      if (!TokenCheck().has_same_tokens(text, passage)) {
+        passage = text;  // A form feed sets a page label apart.
+      }
+    }
     append_layout(passage, layout);
   }
 

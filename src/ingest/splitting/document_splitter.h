@@ -13,9 +13,9 @@ namespace driftless {
 inline constexpr size_t kMaxSplitPassageBytes = 2000;
 
 // Returns stored texts (stored_text.h), each with its page and clause if those are known. They hold all of
-// document.text in order, except for the white space between them, and form feeds become LF. A note follows
-// the first passage that ends a sentence after its reference, and the margins come last. Phrase barriers
-// enclose both.
+// document.text in order, except for the white space between them, and form feeds become LF unless a page
+// label needs them. No cut changes a token that fits into a passage. A note follows the first passage that
+// ends a sentence after its reference, and the margins come last. Phrase barriers enclose both.
 std::vector<std::string> split_structured_text(const StructuredText& document);
 
 // The same for UTF-8 plain text or Markdown, as read_plain_text() reads it.

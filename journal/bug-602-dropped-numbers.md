@@ -1,0 +1,29 @@
+# Bug 602: the readers deleted numbers
+
+## Found by
+
+An independent tester (a model).
+
+## How it showed
+
+`66 ²/₃%` was stored as `66 /3%`. Of the PDF headers `Order 44710` and `Order 58823`, only the first was stored. Raised text in a footer was lost.
+
+## Cause
+
+Every short superscript number counted as a footnote mark. Margins were compared by a pattern without their numbers, and were copied without their superscripts.
+
+## Fix
+
+The text builder drops no superscript. The PDF reader removes a mark only when it has found the footnote, and never from an exponent or a fraction. Rows are
+repeats only if they are identical apart from the page's own number. That number counts the pages while the rest stays the same, and does not exceed the page's
+position unless it is bare. Counting alone is not enough: `Order 7001` and `Order 7002` count too. Margins and watermarks keep their superscripts.
+
+## Cost
+
+The mark of a PDF's endnote, or of a note that was typed by hand in Word or HTML, now stays in its sentence and interrupts a phrase. An excerpt whose pages are
+numbered from 83 stores its footer for each page. Of 89 public PDFs, mostly pdfplumber's test files, none lost a word and 7 gained words (with bug 920's fix).
+Reading them took 93.0 s before and 94.9 s after, in one run on a busy machine.
+
+## Tests
+
+`tests/ingest/test_pdf_words.py`, which also checks that each word of 150 random pages is stored, and `test_word_content.py`.

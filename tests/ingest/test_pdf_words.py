@@ -1,0 +1,93 @@
+"""Each word of a PDF is stored in its text or in a margin. Only repeats and the pages' own numbers are dropped."""
+
+import itertools
+import random
+import re
+
+import pytest
+from support.pdf import make_page, write_pdf
+
+pytestmark = pytest.mark.xdist_group("pdf_words")
+
+TOPICS = ["timber", "gravel", "cement"]
+
+
+@pytest.fixture
+def load_pages(load_file, tmp_path):
+    def load(pages):
+        write_pdf(tmp_path / "contract.pdf", pages)
+        return load_file(tmp_path / "contract.pdf")
+
+    return load
+
+
+def make_body(topic, y=650):
+    lines = [
+        f"The supplier shall deliver the {topic} to the site of the buyer and shall bear the",
+        f"cost of carriage until the {topic} is unloaded. Title passes on payment in full.",
+    ]
+    return make_page(lines, y=y)
+
+
+@pytest.mark.parametrize(
+    ("y", "rows"),
+    [
+        (750, ["Order 44710", "Order 58823", "Order 61207"]),
+        (750, ["Order 7001", "Order 7002", "Order 7003"]),
+        (700, ["Order 7001", "Order 7002", "Order 7003"]),
+        (60, ["Total $4,100 page 1", "Total $9,750 page 2", "Total $2,300 page 3"]),
+        (60, ["450", "120", "730"]),
+        (60, [f"Account {'9' * 20}{digit}" for digit in "582"]),
+    ],
+)
+def test_edge_rows_that_differ_in_numbers_are_all_stored(load_pages, y, rows):
+    pages = [[(72, y, row), *make_body(topic)] for row, topic in zip(rows, TOPICS, strict=True)]
+    assert load_pages(pages).list_missed(rows) == []
+
+
+def test_rows_that_differ_in_their_page_number_are_stored_once(load_pages):
+    pages = [
+        [(72, 750, f"Lease 2024, page {number} of 3"), *make_body(topic), (300, 40, roman)]
+        for number, topic, roman in zip((1, 2, 3), TOPICS, ("iii", "iv", "v"), strict=True)
+    ]
+    assert load_pages(pages).texts[-1] == "Lease 2024, page 1 of 3"
+
+
+def test_raised_text_is_stored_unless_it_marks_a_footnote(load_pages):
+    fraction = [(72, 700, "Holders of 66"), (139.4, 704, "2", 8), (143.4, 700, "/3% may end it under")]
+    footer = [(72, 40, "Master Services Agreement between the parties", 10), (266, 43, "Work product", 8)]
+    document = load_pages([fraction + make_body("timber") + footer, make_body("gravel") + footer])
+    assert document.list_missed(["66 2/3% may", "work product"]) == []
+
+
+def test_first_row_of_a_later_table_is_no_repeated_header(load_pages):
+    def make_order(topic):
+        rows = [("Governing law", "England and Wales"), ("Goods", topic), ("Carrier", f"{topic} haulage")]
+        cells = [(x, 700 - 24 * index, row[x > 72]) for index, row in enumerate(rows) for x in (72, 320)]
+        return cells + make_body(topic, y=550)
+
+    pages = [make_order("timber"), make_body("sand"), make_body("clay"), make_order("gravel")]
+    assert "".join(load_pages(pages).texts).count("England and Wales") == 2
+
+
+def generate_page(generator, words):
+    page = []
+    for y in sorted(generator.sample(range(30, 770, 14), generator.randint(8, 30)), reverse=True):
+        x = generator.choice([40, 72, 110])
+        while x < 400:
+            size = generator.choice([12, 12, 12, 9])
+            page.append((x, y, f"{next(words)} {next(words)}", size))
+            x += 7 * size
+            if generator.random() < 0.2:
+                page.append((x, y + 4, next(words), 7))
+                x += 26
+            x += generator.choice([3, 3, 60, 400])
+    return page
+
+
+def test_each_word_of_random_layouts_is_stored(load_pages):
+    generator = random.Random(1)
+    words = (f"{generator.choice(['', 'a', 'N'])}{number}" for number in itertools.count(1000))
+    pages = [generate_page(generator, words) for _ in range(150)]
+    expected_words = {word for page in pages for text in page for word in text[2].split()}
+    assert expected_words - set(re.findall(r"\w+", " ".join(load_pages(pages).texts))) == set()
