@@ -7,6 +7,8 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxBufferedBytes = size_t{256} << 10;
+// Each table takes about 64 bytes for each field, so a buffer of rows with many fields may be larger.
+constexpr size_t kMaxBufferedBytesPerField = 1024;
 // A smaller batch shares the buffer's table. A larger one would often cross the end of its segment.
 constexpr size_t kMinBatchRowCount = 256;
 constexpr size_t kMaxBatchRowCount = 8192;
@@ -224,8 +226,8 @@ std::optional<AttributeBatch> AttributeBatch::build_if_suitable(std::span<const 
     return std::nullopt;
   }
   size_t size_bytes = 0;
-  for (const RowAttributesPointer& row : rows) {
-    size_bytes += estimate_size_bytes(*row);
+  for (const RowAttributes* previous = nullptr; const RowAttributesPointer& row : rows) {
+    size_bytes += std::exchange(previous, row.get()) == row.get() ? 0 : estimate_size_bytes(*row);
   }
   return size_bytes <= kMaxMergeInputBytes ? std::optional(build_from_rows(rows)) : std::nullopt;
 }
@@ -234,10 +236,20 @@ void AttributeIndexWriter::append_row(RowAttributesPointer attributes) {
   if (buffered_row_count_ == 0) {
     flush_evaluation_count_ = index_->get_evaluation_count() + kEvaluationsPerFlush;
   }
-  buffered_bytes_ += estimate_size_bytes(*attributes);
-  index_->buffer_->checksums[buffered_row_count_] = hash_attributes(*attributes);
-  (*index_->buffer_)[buffered_row_count_++] = std::move(attributes);
-  if (buffered_row_count_ == index_->buffer_->size() || buffered_bytes_ >= kMaxBufferedBytes) {
+  AttributeIndex::Buffer& buffer = *index_->buffer_;
+  const size_t index = buffered_row_count_++;
+  const bool is_shared = index > 0 && attributes == buffer[index - 1];
+  buffer.checksums[index] = is_shared ? buffer.checksums[index - 1] : hash_attributes(*attributes);
+  // A compaction and successive entries pass equal attributes as separate objects.
+  if (is_shared || (index > 0 && buffer.checksums[index] == buffer.checksums[index - 1] &&
+                    *attributes == *buffer[index - 1])) {
+    buffer[index] = buffer[index - 1];
+  } else {
+    buffered_bytes_ += estimate_size_bytes(*attributes);
+    buffer[index] = std::move(attributes);
+  }
+  if (buffered_row_count_ == buffer.size() ||
+      buffered_bytes_ >= std::max(kMaxBufferedBytes, kMaxBufferedBytesPerField * buffer[index]->size())) {
     flush_buffer();
   }
 }
@@ -252,8 +264,10 @@ void AttributeIndexWriter::flush_buffer() {
     return;
   }
   const auto batch = AttributeBatch::build_from_rows(std::span(*index_->buffer_).first(buffered_row_count_));
-  for (uint32_t index = 0; index < buffered_row_count_; ++index) {
-    if (!index_->is_buffered_row_intact(index_->first_buffered_row_ + index)) {
+  const uint32_t row_count = index_->first_buffered_row_ + buffered_row_count_;
+  for (uint32_t row = index_->first_buffered_row_; row < row_count;
+       row = index_->find_buffered_run_end(row, row_count)) {
+    if (!index_->is_buffered_row_intact(row)) {
       batch.table->mark_damaged();  // Its own checksum would confirm the changed value.
     }
   }

@@ -99,7 +99,7 @@ struct AttributeBatch {
   AttributeTypeSummary type_summary;
 };
 
-// Not thread-safe. Every call takes time in proportion to its input, plus about a millisecond at most.
+// Not thread-safe. Every call takes time in proportion to its input, plus that of one flush of the buffer.
 class AttributeIndexWriter {
  public:
   const AttributeIndex::Pointer& get_index() const { return index_; }
@@ -119,7 +119,7 @@ class AttributeIndexWriter {
 
   AttributeIndex::Pointer index_ = std::make_shared<AttributeIndex>();
   size_t buffered_row_count_ = 0;
-  size_t buffered_bytes_ = 0;
+  size_t buffered_bytes_ = 0;  // Successive rows with equal attributes count once.
   uint64_t flush_evaluation_count_ = 0;
 };
 

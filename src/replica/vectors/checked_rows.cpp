@@ -9,6 +9,8 @@
 namespace driftless {
 namespace {
 
+constexpr size_t kMaxChunkAttributeBytes = size_t{16} << 20;
+
 void count_stored_vectors(VectorSource source, size_t row_count) {
   static const auto counters = [] {
     std::vector<prometheus::Counter*> by_source;
@@ -41,30 +43,34 @@ CheckedRows check_and_write_rows(ReplicaContext& replica, SpaceId space, std::sp
   return checked;
 }
 
-void extract_row_attributes(CheckedRows& rows) {
-  const CheckedRow* previous = nullptr;
-  for (CheckedRow& checked : rows) {
-    if (checked.matches_digest) {
-      const PassageRecord& record = *checked.row->record;
-      checked.attributes =
-          previous != nullptr && previous->row->record->metadata == record.metadata &&
-                  have_same_document(previous->row->record->id, record.id)
-              ? previous->attributes
-              : std::make_shared<const RowAttributes>(extract_passage_attributes(record.id, record.metadata));
-      previous = &checked;
-    }
-  }
-}
-
-std::optional<AttributeBatch> build_attribute_batch(std::span<const CheckedRow> rows) {
+RowChunk take_row_chunk(std::span<const CheckedRow>& rows) {
+  RowChunk chunk;
+  chunk.rows.reserve(rows.size());
   std::vector<RowAttributesPointer> attributes;
   attributes.reserve(rows.size());
-  for (const CheckedRow& checked : rows) {
-    if (checked.attributes) {
+  const PassageRecord* previous = nullptr;
+  for (size_t size_bytes = 0; !rows.empty(); rows = rows.subspan(1)) {
+    CheckedRow checked = rows.front();
+    if (checked.matches_digest) {
+      const PassageRecord& record = *checked.row->record;
+      if (previous != nullptr && previous->metadata == record.metadata &&
+          have_same_document(previous->id, record.id)) {
+        checked.attributes = attributes.back();
+      } else {
+        checked.attributes =
+            std::make_shared<const RowAttributes>(extract_passage_attributes(record.id, record.metadata));
+        size_bytes += estimate_size_bytes(*checked.attributes);
+        if (previous != nullptr && size_bytes > kMaxChunkAttributeBytes) {
+          break;
+        }
+      }
       attributes.push_back(checked.attributes);
+      previous = &record;
     }
+    chunk.rows.push_back(std::move(checked));
   }
-  return AttributeBatch::build_if_suitable(attributes);
+  chunk.attributes = AttributeBatch::build_if_suitable(attributes);
+  return chunk;
 }
 
 void write_vectors(ReplicaContext& replica, SpaceId space, std::span<const StoredVector> vectors) {

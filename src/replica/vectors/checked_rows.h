@@ -30,10 +30,15 @@ using CheckedRows = std::vector<CheckedRow>;
 CheckedRows check_and_write_rows(ReplicaContext& replica, SpaceId space, std::span<const VectorRow> rows,
                                  VectorSource source);
 
-// Sets the attributes of the rows that match their digests.
-void extract_row_attributes(CheckedRows& rows);
-// Returns the batch of exactly the rows that have attributes.
-std::optional<AttributeBatch> build_attribute_batch(std::span<const CheckedRow> rows);
+// Successive rows, of which those that match their digests have attributes.
+struct RowChunk {
+  CheckedRows rows;
+  std::optional<AttributeBatch> attributes;  // Of exactly the rows that have attributes.
+};
+
+// Removes the first rows, and at least one, from rows. Attributes can take many times the bytes of their
+// metadata, so their size limits the chunk.
+RowChunk take_row_chunk(std::span<const CheckedRow>& rows);
 
 // Only logs a failure: the index stays right without the disk, and the scrub writes missing vectors later.
 void write_vectors(ReplicaContext& replica, SpaceId space, std::span<const StoredVector> vectors);

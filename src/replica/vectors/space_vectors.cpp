@@ -201,8 +201,7 @@ void SpaceVectors::apply(std::span<const AppliedEntry> entries) {
   const std::vector<VectorRow> rows =
       records.empty() ? std::vector<VectorRow>()
                       : compute_rows(*embedder, replica_->node.vector_cache, records, texts, texts_per_task);
-  CheckedRows checked = check_and_write_rows(*replica_, get_space(), rows, VectorSource::kWrite);
-  extract_row_attributes(checked);
+  const CheckedRows checked = check_and_write_rows(*replica_, get_space(), rows, VectorSource::kWrite);
   std::span<const CheckedRow> remaining = checked;
   for (const EntryPlan& plan : plans) {
     index_entry(plan, remaining.first(plan.embedded_changes.size()));
@@ -212,7 +211,7 @@ void SpaceVectors::apply(std::span<const AppliedEntry> entries) {
 }
 
 void SpaceVectors::index_entry(const EntryPlan& plan, std::span<const CheckedRow> rows) {
-  const std::optional<AttributeBatch> attributes = build_attribute_batch(rows);
+  const RowChunk first_chunk = take_row_chunk(rows);
   const Transaction transaction(*this);
   published_->retain_snapshot(plan.position);
   for (const PassageRecord* record : plan.stale_records) {
@@ -220,7 +219,7 @@ void SpaceVectors::index_entry(const EntryPlan& plan, std::span<const CheckedRow
     tracker_.get_pending().erase(record->version);
     tracker_.get_undigested().erase(record->version);
   }
-  index_rows(rows, attributes, VectorSource::kWrite);
+  index_rows(first_chunk, rows, VectorSource::kWrite);
   for (const Version version : plan.deferred_versions) {
     tracker_.get_pending().insert(version);
   }
@@ -235,12 +234,12 @@ void SpaceVectors::store_rows(std::span<const VectorRow> rows, VectorSource sour
     return;
   }
   // The disk comes first: once a version is pending, its repair must not be overwritten by this write.
-  CheckedRows checked = check_and_write_rows(*replica_, get_space(), rows, source);
-  extract_row_attributes(checked);
-  const std::optional<AttributeBatch> attributes = build_attribute_batch(checked);
+  const CheckedRows checked = check_and_write_rows(*replica_, get_space(), rows, source);
+  std::span<const CheckedRow> later_rows = checked;
+  const RowChunk first_chunk = take_row_chunk(later_rows);
   const MutexLock background_lock(background_mutex_);
   const Transaction transaction(*this);
-  index_rows(checked, attributes, source);
+  index_rows(first_chunk, later_rows, source);
 }
 
 void SpaceVectors::stage_vectors(std::span<const PassageRecord> records,
@@ -252,8 +251,16 @@ void SpaceVectors::stage_vectors(std::span<const PassageRecord> records,
   write_vectors(*replica_, get_space(), vectors);
 }
 
-void SpaceVectors::index_rows(std::span<const CheckedRow> rows,
-                              const std::optional<AttributeBatch>& attributes, VectorSource source) {
+void SpaceVectors::index_rows(const RowChunk& first_chunk, std::span<const CheckedRow> later_rows,
+                              VectorSource source) {
+  index_chunk(first_chunk, source);
+  while (!later_rows.empty()) {
+    index_chunk(take_row_chunk(later_rows), source);
+  }
+}
+
+void SpaceVectors::index_chunk(const RowChunk& chunk, VectorSource source) {
+  const auto& [rows, attributes] = chunk;
   std::vector<PreparedRow> prepared;
   prepared.reserve(rows.size());
   std::vector<const PassageRecord*> damaged;

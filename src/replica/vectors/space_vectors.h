@@ -95,8 +95,10 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   bool needs_diagnosis() const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return own_embedder_ && own_embedder_ != diagnosed_embedder_.lock();
   }
-  void index_rows(std::span<const CheckedRow> rows, const std::optional<AttributeBatch>& attributes,
-                  VectorSource source) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // The caller takes first_chunk before it locks. Usually that has all rows.
+  void index_rows(const RowChunk& first_chunk, std::span<const CheckedRow> later_rows, VectorSource source)
+      EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void index_chunk(const RowChunk& chunk, VectorSource source) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void note_damaged_vector(Version version, Detector detector, std::string_view subject)
       EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void discard_row(std::string_view id, Version version, Detector detector, std::string_view subject)

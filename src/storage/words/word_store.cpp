@@ -15,8 +15,9 @@ namespace {
 // A segment ends at a multiple of the largest of these that the shard has reached, or else after the last
 // version.
 constexpr std::array<Version, 4> kSegmentVersionCounts{kMaxWordSegmentVersionCount, 8192, 1024, 128};
-// A smaller segment is in memory, and is built again at each start.
+// A segment below both is in memory, and is built again at each start.
 constexpr size_t kMinFilePassageCount = 256;
+constexpr size_t kMinFileBytes = size_t{256} << 10;
 // A segment is rebuilt when one in this many of its passages is purged.
 constexpr size_t kRebuildDivisor = 4;
 
@@ -54,13 +55,13 @@ Result<bool> matches_history(const WordSegment& segment, const ShardView& view) 
   return has_live_sample && segment.get_end() <= view.get_state().last_version() + 1;
 }
 
-// Omits each damaged text, which requests then try to read.
+// Stops once builder is full. Omits each damaged text, which requests then try to read.
 Status add_texts(const ShardView& view, std::span<const PassageRecord> records, WordSegmentBuilder& builder) {
   const Result<std::vector<std::string>> texts = view.read_texts(records);
   if (!texts && !is_text_damage(texts.error())) {
     return tl::unexpected(texts.error());
   }
-  for (size_t index = 0; index < records.size(); ++index) {
+  for (size_t index = 0; index < records.size() && !builder.is_full(); ++index) {
     if (texts) {
       builder.add_passage(records[index].version, (*texts)[index]);
     } else if (records.size() > 1) {
@@ -189,7 +190,10 @@ Result<bool> WordStore::build_due_segment(const ShardStore& store) {
     next_build_time_ = Clock::now() + kWriteRetryDelay;
   }
   lock.unlock();
-  return replace_segments(*range, *segment).map([] { return true; });
+  // After a segment that has ended early, the later ones serve until their own replacement.
+  return replace_segments({range->begin, *segment ? (*segment)->get_end() : range->end}, *segment).map([] {
+    return true;
+  });
 }
 
 Result<WordStore::SegmentPointer> WordStore::build_segment(const ShardView& view, VersionRange range) const {
@@ -207,12 +211,13 @@ Result<WordStore::SegmentPointer> WordStore::build_segment(const ShardView& view
       return true;
     }));
     DRIFTLESS_RETURN_IF_ERROR(add_texts(view, records, builder));
-    passage_count += records.size();
+    end = builder.is_full() ? builder.get_indexed_end() : end;
+    passage_count += std::ranges::lower_bound(records, end, {}, &PassageRecord::version) - records.begin();
   }
   passage_counter.Increment(static_cast<double>(passage_count));
   const Result<SegmentPointer> segment =
       builder.serialize_segment(end).and_then([&](std::string bytes) -> Result<SegmentPointer> {
-        if (passage_count < kMinFilePassageCount) {
+        if (passage_count < kMinFilePassageCount && bytes.size() < kMinFileBytes) {
           return WordSegment::open_bytes(std::move(bytes));
         }
         if (const std::optional<uint64_t> free_bytes = tables_.find_scarce_free_bytes()) {

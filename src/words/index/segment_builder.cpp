@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <climits>
 #include <numeric>
 #include <optional>
 #include <utility>
@@ -21,6 +22,14 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxTextBytesPerSegment = size_t{96} << 20;
+// Contract text reaches kMaxTextBytesPerSegment first. Tables of numbers reach this limit.
+constexpr size_t kMaxBuildBytes = size_t{256} << 20;
+// The peak of the vocabulary, the lists and the sort, while their arrays grow.
+constexpr size_t kBuildBytesPerWord = 256;
+// The vocabulary, and the serialized segment while it grows.
+constexpr size_t kWordCopyCount = 4;
+// In occurrences. A count of the frequent words reads the whole vocabulary.
+constexpr size_t kFrequentWordCountInterval = size_t{1} << 17;
 // Fewer texts are cheaper to read than to index, and a small segment would otherwise index all pairs.
 constexpr size_t kMinPairPassageCount = 32;
 constexpr size_t kSampleCount = 8;
@@ -46,29 +55,51 @@ std::span<const uint16_t> remove_duplicates(std::span<uint16_t> offsets) {
   return offsets.first(count);
 }
 
-struct EncodedTerm {
-  std::string term;
-  size_t posting_count = 0;
-  std::string bytes;
+// The encoded lists of all words, by ID.
+class WordLists {
+ public:
+  explicit WordLists(size_t word_count) { entries_.reserve(word_count); }
+
+  void append_list(const Postings& postings) {
+    bytes_ += postings.bytes;
+    entries_.push_back({static_cast<uint32_t>(postings.count), static_cast<uint32_t>(bytes_.size())});
+  }
+  Postings get_list(WordId word) const {
+    const size_t begin = word == 0 ? 0 : entries_[word - 1].end;
+    return {entries_[word].posting_count, std::string_view(bytes_).substr(begin, entries_[word].end - begin)};
+  }
+
+ private:
+  struct Entry {
+    uint32_t posting_count;
+    uint32_t end;  // In bytes_.
+  };
+
+  std::vector<Entry> entries_;
+  std::string bytes_;
 };
 
-// Compares the first 16 bytes as a number, which decides most comparisons without reading the terms.
-std::vector<const EncodedTerm*> sort_terms(std::span<const EncodedTerm> terms) {
-  using Entry = std::pair<std::array<uint64_t, 2>, const EncodedTerm*>;
-  std::vector<Entry> entries;
-  entries.reserve(terms.size());
-  for (const EncodedTerm& term : terms) {
+// Compares the first 12 bytes as numbers, which decides most comparisons without reading the words.
+std::vector<WordId> sort_words(const SegmentVocabulary& words) {
+  struct Entry {
+    uint64_t head;
+    uint32_t tail;
+    WordId id;
+  };
+  std::vector<Entry> entries(words.get_word_count());
+  for (WordId id = 0; id < entries.size(); ++id) {
     std::array<uint64_t, 2> prefix{};
-    term.term.copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
-    entries.push_back({{__builtin_bswap64(prefix[0]), __builtin_bswap64(prefix[1])}, &term});
+    words.get_word(id).copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
+    entries[id] = {__builtin_bswap64(prefix[0]), __builtin_bswap32(prefix[1]), id};
   }
-  std::ranges::sort(entries, [](const Entry& left, const Entry& right) {
-    return std::tie(left.first[0], left.first[1], left.second->term) <
-           std::tie(right.first[0], right.first[1], right.second->term);
+  std::ranges::sort(entries, [&](const Entry& left, const Entry& right) {
+    return left.head != right.head   ? left.head < right.head
+           : left.tail != right.tail ? left.tail < right.tail
+                                     : words.get_word(left.id) < words.get_word(right.id);
   });
-  std::vector<const EncodedTerm*> sorted_terms(entries.size());
-  std::ranges::transform(entries, sorted_terms.begin(), &Entry::second);
-  return sorted_terms;
+  std::vector<WordId> ids(entries.size());
+  std::ranges::transform(entries, ids.begin(), &Entry::id);
+  return ids;
 }
 
 // Encodes the ranks of offsets among the passages that have both words, which halves the size of a pair's
@@ -116,6 +147,7 @@ class WordSegmentBuilder::State {
     }
     append_sequence();
     passages_.push_back({offset, hash_bytes(stored_text), all_words_.size()});
+    update_size_estimate();
 
     other_lists_[make_term(WordTermKind::kIndexed)].push_back(offset);
     if (const size_t token_count = graph_.compute_min_token_count();
@@ -131,22 +163,25 @@ class WordSegmentBuilder::State {
     }
   }
 
-  bool is_full() const { return text_bytes_ >= kMaxTextBytesPerSegment; }
+  bool is_full() const { return text_bytes_ >= kMaxTextBytesPerSegment || build_bytes_ >= kMaxBuildBytes; }
+  Version get_indexed_end() const {
+    return passages_.empty() ? begin_ : begin_ + passages_.back().offset + 1;
+  }
 
+  // Each term goes straight to the writer, in the order of WordTermKind's values.
   Result<std::string> serialize_segment(Version end) {
     const size_t version_count = end - begin_;
-    proto::WordSegmentHeader header = make_header(end);
-    std::vector<EncodedTerm> terms;
+    WordSegmentWriter writer(make_header(end));
     sort_occurrences();
-    encode_pairs(encode_words(version_count, header.min_pair_passage_count(), terms),
-                 header.min_pair_passage_count(), terms);
-    for (auto& [term, list] : other_lists_) {
-      const std::span<const uint16_t> offsets = remove_duplicates(list);
-      terms.push_back({term, offsets.size(), encode_postings(offsets, version_count)});
-    }
-    WordSegmentWriter writer(std::move(header));
-    for (const EncodedTerm* term : sort_terms(terms)) {
-      writer.append_term(term->term, {term->posting_count, term->bytes});
+    std::vector<FrequentWord> frequent_words;
+    const WordLists word_lists = encode_words(version_count, frequent_words);
+    write_other_terms({WordTermKind::kLastWord, WordTermKind::kIndexed, WordTermKind::kLength}, version_count,
+                      writer);
+    write_pairs(std::move(frequent_words), writer);
+    occurrences_ = ScratchVector<WordOccurrence>();
+    write_other_terms({WordTermKind::kFirstWord}, version_count, writer);
+    for (const WordId word : sort_words(words_)) {
+      writer.append_term(make_term(WordTermKind::kWord, words_.get_word(word)), word_lists.get_list(word));
     }
     return verify_word_characters(characters_).map([&] { return writer.take_bytes(); });
   }
@@ -162,6 +197,28 @@ class WordSegmentBuilder::State {
     WordId id;
     RowBitmap offsets;
   };
+
+  struct EncodedPair {
+    uint32_t second_index;  // Among the frequent words.
+    size_t posting_count;
+    std::string bytes;
+  };
+
+  size_t compute_min_pair_passage_count() const {
+    return std::max(kMinPairPassageCount, passages_.size() / pair_divisor_);
+  }
+
+  void update_size_estimate() {
+    if (all_words_.size() >= counted_occurrence_count_ + kFrequentWordCountInterval) {
+      counted_occurrence_count_ = all_words_.size();
+      const uint32_t min_count = compute_min_pair_passage_count();
+      max_frequent_word_count_ =
+          std::ranges::count_if(occurrence_ends_, [&](uint32_t count) { return count >= min_count; });
+    }
+    build_bytes_ = all_words_.size() * (sizeof(WordId) + sizeof(WordOccurrence)) +
+                   words_.get_word_count() * kBuildBytesPerWord + words_.get_text_bytes() * kWordCopyCount +
+                   max_frequent_word_count_ * (kMaxWordSegmentVersionCount / CHAR_BIT);
+  }
 
   void append_sequence() {
     if (passages_.size() == kReservingPassageCount) {
@@ -204,7 +261,7 @@ class WordSegmentBuilder::State {
     header.set_begin_version(begin_);
     header.set_end_version(end);
     header.set_passage_count(passages_.size());
-    header.set_min_pair_passage_count(std::max(kMinPairPassageCount, passages_.size() / pair_divisor_));
+    header.set_min_pair_passage_count(compute_min_pair_passage_count());
     header.set_is_full(is_full());
     for (size_t number = 1; number <= kSampleCount && !passages_.empty(); ++number) {
       const Passage& passage = passages_[(passages_.size() - 1) * number / kSampleCount];
@@ -240,30 +297,46 @@ class WordSegmentBuilder::State {
     return {occurrences_.data() + occurrence_ends_[word], occurrences_.data() + occurrence_ends_[word + 1]};
   }
 
-  // Returns the words that at least min_passage_count passages have.
-  std::vector<FrequentWord> encode_words(size_t version_count, size_t min_passage_count,
-                                         std::vector<EncodedTerm>& terms) const {
-    std::vector<FrequentWord> frequent_words;
+  // Appends the words that may have pair terms to frequent_words.
+  WordLists encode_words(size_t version_count, std::vector<FrequentWord>& frequent_words) const {
+    const size_t min_passage_count = compute_min_pair_passage_count();
+    WordLists word_lists(words_.get_word_count());
     ScratchVector<uint16_t> list;
     for (WordId word = 0; word < words_.get_word_count(); ++word) {
       list.resize(get_occurrences(word).size());
       std::ranges::transform(get_occurrences(word), list.begin(),
                              [](WordOccurrence occurrence) { return occurrence.offset; });
       const std::span<const uint16_t> offsets = remove_duplicates(list);
-      terms.push_back({make_term(WordTermKind::kWord, words_.get_word(word)), offsets.size(),
-                       encode_postings(offsets, version_count)});
+      word_lists.append_list({offsets.size(), encode_postings(offsets, version_count)});
       if (offsets.size() >= min_passage_count) {
         frequent_words.emplace_back(FrequentWord{word, RowBitmap(version_count)})
             .offsets.insert_rows(offsets);
       }
     }
-    return frequent_words;
+    return word_lists;
+  }
+
+  void write_other_terms(std::initializer_list<WordTermKind> kinds, size_t version_count,
+                         WordSegmentWriter& writer) {
+    std::vector<std::pair<std::string_view, std::span<uint16_t>>> lists;
+    for (auto& [term, list] : other_lists_) {
+      if (std::ranges::find(kinds, WordTermKind{term.front()}) != kinds.end()) {
+        lists.emplace_back(term, list);
+      }
+    }
+    std::ranges::sort(lists, {}, [](const auto& entry) { return entry.first; });
+    for (const auto& [term, list] : lists) {
+      const std::span<const uint16_t> offsets = remove_duplicates(list);
+      writer.append_term(term, {offsets.size(), encode_postings(offsets, version_count)});
+    }
   }
 
   // Sorts each frequent word's occurrences by their successor. Unlike a hash table of all pairs, that stays
   // in the cache.
-  void encode_pairs(std::span<const FrequentWord> frequent_words, size_t min_passage_count,
-                    std::vector<EncodedTerm>& terms) const {
+  void write_pairs(std::vector<FrequentWord> frequent_words, WordSegmentWriter& writer) const {
+    const size_t min_passage_count = compute_min_pair_passage_count();
+    // This is also the order of the pair terms: no word continues with a byte below their separator.
+    std::ranges::sort(frequent_words, {}, [&](const FrequentWord& word) { return words_.get_word(word.id); });
     // All other words get the index after the last. Sorting them too is faster than a branch.
     const uint32_t other_index = frequent_words.size();
     std::vector<uint32_t> indexes(words_.get_word_count() + 1, other_index);  // By successor.
@@ -273,6 +346,7 @@ class WordSegmentBuilder::State {
     std::vector<uint32_t> list_ends(other_index + 1);  // By index. Zero between words.
     std::vector<uint32_t> second_indexes(other_index + 2);
     ScratchVector<uint16_t> lists;
+    std::vector<EncodedPair> pairs;
     for (const FrequentWord& first : frequent_words) {
       const std::span<const WordOccurrence> occurrences = get_occurrences(first.id);
       size_t second_count = 0;
@@ -289,21 +363,23 @@ class WordSegmentBuilder::State {
       }
       for (uint32_t end = 0; const uint32_t index : std::span(second_indexes).first(second_count)) {
         const uint32_t begin = std::exchange(end, std::exchange(list_ends[index], 0));
-        if (index != other_index) {
-          encode_pair(first, frequent_words[index],
-                      remove_duplicates(std::span(lists).subspan(begin, end - begin)), min_passage_count,
-                      terms);
+        if (index == other_index) {
+          continue;
+        }
+        const auto offsets = remove_duplicates(std::span(lists).subspan(begin, end - begin));
+        if (std::optional<std::string> bytes =
+                encode_pair_postings(offsets, first.offsets.get_words(),
+                                     frequent_words[index].offsets.get_words(), min_passage_count)) {
+          pairs.push_back({index, offsets.size(), std::move(*bytes)});
         }
       }
-    }
-  }
-
-  void encode_pair(const FrequentWord& first, const FrequentWord& second, std::span<const uint16_t> offsets,
-                   size_t min_passage_count, std::vector<EncodedTerm>& terms) const {
-    if (std::optional<std::string> bytes = encode_pair_postings(
-            offsets, first.offsets.get_words(), second.offsets.get_words(), min_passage_count)) {
-      terms.push_back({make_pair_term(words_.get_word(first.id), words_.get_word(second.id)), offsets.size(),
-                       std::move(*bytes)});
+      std::ranges::sort(pairs, {}, &EncodedPair::second_index);
+      for (const EncodedPair& pair : pairs) {
+        writer.append_term(
+            make_pair_term(words_.get_word(first.id), words_.get_word(frequent_words[pair.second_index].id)),
+            {pair.posting_count, pair.bytes});
+      }
+      pairs.clear();
     }
   }
 
@@ -311,6 +387,10 @@ class WordSegmentBuilder::State {
   const Version begin_;
   const size_t pair_divisor_;
   size_t text_bytes_ = 0;
+  size_t build_bytes_ = 0;  // The estimated peak, up to the end of serialize_segment().
+  // The words that may get a bitmap, as of that many occurrences.
+  size_t max_frequent_word_count_ = 0;
+  size_t counted_occurrence_count_ = 0;
   TokenGraph graph_;
   std::vector<WordId> sequence_;     // Of the current passage.
   ScratchVector<WordId> all_words_;  // The sequences of all passages.
@@ -333,6 +413,10 @@ void WordSegmentBuilder::add_passage(Version version, std::string_view stored_te
 
 bool WordSegmentBuilder::is_full() const {
   return state_->is_full();
+}
+
+Version WordSegmentBuilder::get_indexed_end() const {
+  return state_->get_indexed_end();
 }
 
 Result<std::string> WordSegmentBuilder::serialize_segment(Version end) {

@@ -21,8 +21,10 @@ class WordSegmentBuilder {
 
   // Versions ascend, and are below begin + kMaxWordSegmentVersionCount.
   void add_passage(Version version, std::string_view stored_text);
-  // True once the texts have reached the size that bounds the builder's memory.
+  // True once the texts, or the memory that their segment takes to build, have reached their limit.
   bool is_full() const;
+  // Returns the version after the last added one.
+  Version get_indexed_end() const;
 
   // Returns the serialized segment of the versions before end. Fails if the character table was damaged.
   [[nodiscard]] Result<std::string> serialize_segment(Version end);

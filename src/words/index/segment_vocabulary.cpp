@@ -51,11 +51,16 @@ WordId SegmentVocabulary::insert_word(const ShortWord& key, std::string_view wor
   const WordId id = words_.size();
   if (word.size() > kMaxShortWordBytes) {
     const auto entry = long_word_ids_.find(absl::string_view(word.data(), word.size()));
-    return entry != long_word_ids_.end()
-               ? entry->second
-               : long_word_ids_.emplace(words_.emplace_back(word), id).first->second;
+    if (entry != long_word_ids_.end()) {
+      return entry->second;
+    }
   }
   words_.emplace_back(word);
+  text_bytes_ += word.size();
+  if (word.size() > kMaxShortWordBytes) {
+    long_word_ids_.emplace(words_.back(), id);
+    return id;
+  }
   find_slot(key) = {key.head, key.tail, id};
   if (2 * words_.size() > slots_.size()) {
     for (const ShortWord& old : std::exchange(slots_, std::vector<ShortWord>(2 * slots_.size()))) {

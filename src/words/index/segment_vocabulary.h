@@ -23,6 +23,7 @@ class SegmentVocabulary {
   void add_tokens(const TokenGraph& graph, std::vector<WordId>& ids);
 
   size_t get_word_count() const { return words_.size(); }
+  size_t get_text_bytes() const { return text_bytes_; }
   std::string_view get_word(WordId id) const { return words_[id]; }
 
  private:
@@ -41,6 +42,7 @@ class SegmentVocabulary {
   WordId insert_word(const ShortWord& key, std::string_view word);
 
   std::deque<std::string> words_;
+  size_t text_bytes_ = 0;  // Of words_.
   std::vector<ShortWord> slots_ = std::vector<ShortWord>(256);
   absl::flat_hash_map<absl::string_view, WordId> long_word_ids_;
   std::string token_bytes_;

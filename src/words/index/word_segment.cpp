@@ -137,6 +137,7 @@ WordSegmentWriter::WordSegmentWriter(proto::WordSegmentHeader header) {
 }
 
 void WordSegmentWriter::append_term(std::string_view term, const Postings& postings) {
+  DRIFTLESS_CHECK(previous_term_ < term);
   size_t shared_size = std::ranges::mismatch(term, previous_term_).in1 - term.begin();
   if (bytes_.size() > block_begin_ && bytes_.size() - block_begin_ + postings.bytes.size() > kBlockBytes) {
     end_block(term.substr(0, std::exchange(shared_size, 0) + 1));

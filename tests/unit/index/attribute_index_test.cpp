@@ -192,6 +192,28 @@ TEST(AttributeIndexTest, memory_is_proportional_to_metadata_with_long_names_and_
   EXPECT_LT(table_bytes, 5 * input_bytes);
 }
 
+TEST(AttributeIndexTest, rows_with_many_fields_share_their_tables) {
+  constexpr size_t kRowCount = 256;
+  std::string fields;
+  for (int field = 0; field < 2200; ++field) {
+    fields += fmt::format(R"("f{}":1,)", field);
+  }
+  const auto count_tables = [&](size_t rows_per_value) {
+    AttributeIndexWriter writer;
+    std::vector<RowAttributes> rows;
+    for (size_t row = 0; row < kRowCount; ++row) {
+      rows.push_back(extract_attributes(fmt::format(R"({{{}"page":{}}})", fields, row / rows_per_value)));
+      writer.append_row(std::make_shared<const RowAttributes>(rows.back()));
+    }
+    for (uint32_t row = 0; row < kRowCount; ++row) {
+      EXPECT_TRUE(writer.get_index()->get_attributes(row) == rows[row]) << row;
+    }
+    return writer.get_index()->get_parts().size();
+  };
+  EXPECT_EQ(count_tables(/*rows_per_value=*/100), 2);
+  EXPECT_LE(count_tables(/*rows_per_value=*/1), kRowCount / 8);
+}
+
 TEST(AttributeIndexTest, damaged_table_passes_no_wall_and_names_its_rows) {
   MirroredIndex mirrored({.segment_capacity = 100});
   for (int row = 0; row < 150; ++row) {

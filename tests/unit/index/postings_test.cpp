@@ -70,6 +70,19 @@ Rows generate_rows(size_t row_count, std::mt19937& random) {
   return rows;
 }
 
+TEST(TermInverterTest, keeps_the_large_keys_beyond_its_limit_of_lists) {
+  std::mt19937 random(1);
+  Rows rows(4000);
+  for (size_t slot = 0; slot < rows.size(); ++slot) {
+    // A small key, a large one with a list, and a large one that recurs after the limit.
+    rows[slot] = {static_cast<TermKey>(slot % 7), 1 << 20, static_cast<TermKey>((1 << 21) + slot / 100)};
+    while (rows[slot].size() < 150) {
+      rows[slot].insert((1 << 22) + random() % (1 << 28));
+    }
+  }
+  expect_rows(invert_rows(rows).get_table(), rows);
+}
+
 TEST(Postings, inverted_table_has_exactly_the_terms_of_its_rows) {
   std::mt19937 random(1);
   for (const size_t row_count : {1, 2, 65, 9000}) {

@@ -102,8 +102,35 @@ TEST(WordStoreTest, ends_a_segment_early_if_its_texts_are_long) {
     storage.put_passages(1024, 14'000);
   }
   storage.build_segments();
-  EXPECT_THAT(storage.list_ranges(), ElementsAre(Pair(0, 7424), Pair(7424, 8192), Pair(8192, 8193)));
+  EXPECT_THAT(storage.list_ranges(), ElementsAre(Pair(0, 7186), Pair(7186, 8192), Pair(8192, 8193)));
   EXPECT_EQ(storage.count_postings("rent"), 8192);
+}
+
+TEST(WordStoreTest, ends_a_segment_early_if_its_words_are_distinct) {
+  constexpr size_t kPassageCount = 200;
+  constexpr size_t kFirstNumber = 1'000'000;
+  constexpr size_t kNumbersPerPassage = 8000;
+  WordStorage storage;
+  Edits edits;
+  for (size_t number = kFirstNumber; edits.size() < kPassageCount;) {
+    std::string text = "rent";
+    for (size_t count = 0; count < kNumbersPerPassage; ++count) {
+      text += fmt::format(" {}", number++);
+    }
+    edits.emplace_back(std::to_string(edits.size()), text);
+  }
+  storage.commit(make_write("", edits));
+  storage.build_segments();
+  const auto ranges = storage.list_ranges();
+  ASSERT_GE(ranges.size(), 2);
+  EXPECT_LT(ranges.front().second * kNumbersPerPassage, 1'000'000);
+  EXPECT_EQ(storage.count_files(), ranges.size());
+  EXPECT_EQ(storage.count_postings("rent"), kPassageCount);
+  for (size_t index = 0; index < kPassageCount; ++index) {
+    EXPECT_EQ(storage.count_postings(std::to_string(kFirstNumber + index * kNumbersPerPassage)), 1);
+  }
+  storage.reopen();
+  EXPECT_EQ(storage.list_ranges(), ranges);
 }
 
 TEST(WordStoreTest, drops_a_file_of_another_history) {

@@ -1,6 +1,8 @@
 #include "words/index/word_segment.h"
 
 #include <gtest/gtest.h>
+#include <unicode/uchar.h>
+#include <unicode/utf8.h>
 
 #include <map>
 #include <random>
@@ -9,6 +11,7 @@
 #include "words/index/segment_builder.h"
 #include "words/index/segment_lookup.h"
 #include "words/text/phrase.h"
+#include "words/text/token_graph.h"
 
 namespace driftless {
 namespace {
@@ -64,6 +67,25 @@ TEST(WordSegmentTest, lists_a_pair_in_every_offset_of_a_full_segment) {
   const OffsetSet offsets = SegmentLookup(*segment).find_phrase(tokenize_phrase("net rent")).candidates;
   ASSERT_EQ(count_offsets(offsets), kMaxWordSegmentVersionCount / 3 + 1);
   EXPECT_TRUE(offsets->contains(kMaxWordSegmentVersionCount - 1));
+}
+
+// The builder writes the pair terms in the order of their first words.
+TEST(WordSegmentTest, no_word_has_a_byte_up_to_the_pair_separator_after_its_first) {
+  TokenGraph graph;
+  for (UChar32 code_point = 1; code_point <= UCHAR_MAX_VALUE; ++code_point) {
+    std::string character(U8_LENGTH(code_point), '\0');
+    if (size_t size_bytes = 0; !character.empty()) {  // A surrogate has no encoding.
+      U8_APPEND_UNSAFE(character, size_bytes, code_point);
+    }
+    graph.clear();
+    graph.append_passage(fmt::format("a{0}b {0}{0} 1{0}2", character));
+    for (TokenNode node = 0; node < graph.get_last_node(); ++node) {
+      graph.visit_tokens(node, [&](std::string_view token, TokenNode /*end*/) {
+        EXPECT_TRUE(std::ranges::all_of(token.substr(1), [](uint8_t byte) { return byte > ' '; }))
+            << code_point;
+      });
+    }
+  }
 }
 
 TEST(WordSegmentTest, tells_apart_words_that_share_their_first_bytes) {

@@ -21,6 +21,19 @@ constexpr size_t kMinDenseListBytes = 96;
 constexpr size_t kMaxDensePartitionCount =
     (PostingTable::kMaxListBytes - sizeof(uint16_t)) / (sizeof(WordMask) + sizeof(ListReference));
 
+// A build takes about 50 bytes for each distinct term. Beyond both limits, as with tables of numbers, nearly
+// every term is in one row, and the directory would be as large as the postings.
+constexpr size_t kMaxTermsPerRow = 32;
+constexpr size_t kAlwaysIndexedTermCount = size_t{4} << 20;
+
+bool has_too_many_terms(const CellLayout& layout) {
+  size_t term_count = 0;
+  for (const Partition& partition : layout.partitions) {
+    term_count += partition.postings.get_capacity();
+  }
+  return term_count > std::max(kAlwaysIndexedTermCount, kMaxTermsPerRow * layout.row_count);
+}
+
 // One term in one partition.
 struct TermOccurrence {
   TermKey key;
@@ -103,7 +116,7 @@ TermDirectoryBuilder::TermDirectoryBuilder(CellLayout& layout)
       bitmap_length_((layout.partitions.size() + kUnitBits - 1) / kUnitBits),
       slice_bit_count_(std::bit_width(layout.partitions.front().postings.get_capacity() / kSliceTermCount)) {
   if (layout.partitions.size() >= TermDirectory::kMinPartitionCount &&
-      layout.partitions.size() <= kMaxPartitionCount) {
+      layout.partitions.size() <= kMaxPartitionCount && !has_too_many_terms(layout)) {
     parts_.resize(size_t{1} << std::min(slice_bit_count_, kMaxStepBitCount));
   }
 }

@@ -38,7 +38,7 @@ class PostingTableWriter {
   uint8_t* reserve_list(size_t size_bytes);
 
   SlotSet slot_set_;  // Empty between calls.
-  std::vector<Entry> entries_;
+  ScratchVector<Entry> entries_;
   ScratchVector<uint8_t> lists_;
   size_t list_bytes_ = 0;  // The used part of lists_.
   std::vector<PostingTable::Bucket> buckets_;

@@ -1,6 +1,6 @@
 #include "index/cells/postings/slot_lists.h"
 
-#include <numeric>
+#include "index/cells/postings/radix_sort.h"
 
 namespace driftless {
 namespace {
@@ -44,24 +44,8 @@ void SlotLists::append_slot(Slot slot, std::span<const uint32_t> list_indexes) {
   }
 }
 
-// A radix sort.
 void SlotLists::sort_chunks() {
-  constexpr size_t kDigitBits = 11;
-  constexpr size_t kDigitCount = size_t{1} << kDigitBits;
-  std::array<std::array<uint32_t, kDigitCount>, 3> offsets{};
-  for (const Chunk& chunk : chunks_) {
-    for (size_t pass = 0; pass < offsets.size(); ++pass) {
-      ++offsets[pass][(chunk.rank >> kDigitBits * pass) % kDigitCount];
-    }
-  }
-  spare_chunks_.resize(chunks_.size());
-  for (size_t pass = 0; pass < offsets.size(); ++pass) {
-    std::exclusive_scan(offsets[pass].begin(), offsets[pass].end(), offsets[pass].begin(), uint32_t{0});
-    for (const Chunk chunk : chunks_) {
-      spare_chunks_[offsets[pass][(chunk.rank >> kDigitBits * pass) % kDigitCount]++] = chunk;
-    }
-    chunks_.swap(spare_chunks_);
-  }
+  sort_by_rank(chunks_, spare_chunks_, [](const Chunk& chunk) { return chunk.rank; });
 }
 
 std::span<const Slot> SlotLists::take_list(size_t& position) {

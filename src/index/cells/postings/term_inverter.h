@@ -8,6 +8,7 @@
 #include "index/cells/postings/posting_table_writer.h"
 #include "index/cells/postings/slot_lists.h"
 #include "index/cells/postings/tile_decoder.h"
+#include "index/store/scratch_vector.h"
 
 namespace driftless {
 
@@ -22,14 +23,23 @@ class TermInverter {
   void write_lists(PostingTableWriter& writer);
 
  private:
+  struct Occurrence {
+    TermKey key;
+    Slot slot;
+  };
+
   // Replaces each key with the index of its list. That equals a small key, as are those that a model knows.
-  void index_large_keys(std::span<TermKey> keys);
+  // Moves the keys without a list to unlisted_occurrences_, and returns the rest.
+  std::span<const uint32_t> index_large_keys(Slot slot, std::span<TermKey> keys);
 
   TileDecoder decoder_;
   SlotLists lists_;
   size_t tile_count_ = 0;
   absl::flat_hash_map<TermKey, uint32_t> large_key_indexes_;
   std::vector<TermKey> large_keys_;
+  // Of the large keys beyond the limit of lists, which are sorted instead. That is slower, but a key that
+  // occurs once takes an eighth of the memory.
+  ScratchVector<Occurrence> unlisted_occurrences_;
 };
 
 }  // namespace driftless
