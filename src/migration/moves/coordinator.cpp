@@ -1,7 +1,9 @@
 #include "migration/moves/coordinator.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "migration/moves/protocol.h"
 #include "proto/shard_map.pb.h"
 
 namespace driftless {
@@ -10,7 +12,8 @@ namespace {
 using Command = proto::MigrationCommand;
 using Report = proto::ShardMigrationReport;
 
-// A repeated copy restores what a shard has lost with all its replicas. It removes no other mismatch.
+// A repeated copy restores what a shard has lost with all its replicas, and removes the copies of deleted
+// passages. It removes no other mismatch.
 constexpr uint32_t kMaxRepeatedCopyCount = 3;
 
 auto has_reached(proto::MigrationStage stage) {
@@ -62,9 +65,8 @@ std::string MigrationCoordinator::compare_censuses() const {
     }
   }
   for (size_t shard = 0; shard < reports_.size(); ++shard) {
-    // A shard that has lost its passages deletes none, so their copies are all that is left.
     const proto::PassageSum& outgoing = reports_[shard].census().outgoing();
-    if (outgoing.count() != 0 &&
+    if ((outgoing.count() != 0 || !was_empty_at_freeze(reports_[shard].state())) &&
         (outgoing.count() != copies[shard].count() || outgoing.digest() != copies[shard].digest())) {
       return fmt::format(
           "the copies of the passages of shard {} differ: expected count={} digest={:016x}, actual count={} "
@@ -83,6 +85,12 @@ std::optional<Command::Goal> MigrationCoordinator::plan_copy(MigrationProgress& 
                                                        state.copied_version() >= state.frozen_version());
   };
   if (!check_completion("copying", progress, get_copied_share)) {
+    // A shard has lost its progress, and a closed one would refuse its copies.
+    if (std::ranges::any_of(reports_, [this](const Report& report) {
+          return report.state().attempt() == attempt_ && is_closed(report.state());
+        })) {
+      ++attempt_;
+    }
     return Command::COPY;
   }
   if (!check_completion("verifying", progress,
@@ -92,6 +100,9 @@ std::optional<Command::Goal> MigrationCoordinator::plan_copy(MigrationProgress& 
   std::string mismatch = compare_censuses();
   if (mismatch.empty()) {
     return std::nullopt;
+  }
+  if (std::exchange(last_mismatch_, mismatch) != mismatch) {
+    mismatch_count_ = 0;
   }
   if (mismatch_count_ == kMaxRepeatedCopyCount) {
     progress.blocked_reason = std::move(mismatch);

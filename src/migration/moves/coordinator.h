@@ -41,7 +41,7 @@ class MigrationCoordinator {
  private:
   // Returns the goal that is due until all copies are proven, or nothing once they are.
   std::optional<proto::MigrationCommand::Goal> plan_copy(MigrationProgress& progress);
-  // Returns why some passage that moves may lack its copy, or an empty string.
+  // Returns why some passage that moves may lack its copy, or some copy its passage, or an empty string.
   std::string compare_censuses() const;
   // Returns false, and describes the stage in progress, unless get_share is 1 for every report.
   template <typename GetShare>
@@ -49,7 +49,8 @@ class MigrationCoordinator {
 
   std::vector<proto::ShardMigrationReport> reports_;  // By shard.
   uint32_t attempt_ = 1;
-  uint32_t mismatch_count_ = 0;
+  std::string last_mismatch_;
+  uint32_t mismatch_count_ = 0;  // The copies that have been repeated for last_mismatch_.
 };
 
 }  // namespace driftless

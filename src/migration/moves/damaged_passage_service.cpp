@@ -1,5 +1,6 @@
 #include "migration/moves/damaged_passage_service.h"
 
+#include "migration/moves/migration_batches.h"
 #include "migration/moves/protocol.h"
 #include "migration/moves/stored_state.h"
 #include "replica/replica_host.h"
@@ -20,14 +21,17 @@ Result<ReplicaDriver*> find_primary(const ReplicaHost& host, uint32_t shard) {
   return driver;
 }
 
-// Returns the payload of the entry. A readable passage may have a copy in flight, so it is refused.
+// Returns the payload of the entry.
 Result<std::string> encode_deletion(const ShardStore& store, std::string_view id) {
   const std::shared_ptr<const ShardView> view = store.create_view();
   const Result<std::optional<PassageRecord>> record = view->find_record(id);
   DRIFTLESS_RETURN_IF_ERROR(record);
-  if (!*record || !may_delete_passage(parse_migration_state(view->get_state()), (*record)->version) ||
-      view->read_texts({&**record, 1})) {
+  const proto::MigrationState state = parse_migration_state(view->get_state());
+  if (!*record || !may_delete_passage(state, (*record)->version) || view->read_texts({&**record, 1})) {
     return make_error(ErrorCode::kInvalidArgument, "the passage does not block the migration");
+  }
+  if (!accepts_delete_step(state)) {
+    return encode_migration_deletes({&**record, 1});
   }
   proto::MigrationStep step;
   step.mutable_delete_damaged()->set_version((*record)->version);
@@ -64,14 +68,11 @@ void DamagedPassageService::register_methods(RpcServer& server) {
       Result<std::string> payload =
           data->access_store([&](const ShardStore& store) { return encode_deletion(store, request.id()); });
       loop_.post([this, request, data, payload = std::move(payload), respond = std::move(respond)]() mutable {
-        const Result<ReplicaDriver*> primary =
-            payload.and_then([&](const auto& /*bytes*/) { return find_primary(host_, request.shard()); });
-        if (!primary) {
-          respond(tl::unexpected(primary.error()));
+        if (!payload) {
+          respond(tl::unexpected(payload.error()));
           return;
         }
-        auto on_applied = [this, request, data,
-                           respond = std::move(respond)](const Result<AppliedWrite>& outcome) mutable {
+        auto on_applied = [this, request, data, respond = std::move(respond)](const Status& outcome) mutable {
           if (!outcome) {
             respond(tl::unexpected(outcome.error()));
             return;
@@ -81,7 +82,8 @@ void DamagedPassageService::register_methods(RpcServer& server) {
                 [&](const ShardStore& store) { return confirm_deletion(store, request.id()); }));
           });
         };
-        (*primary)->propose(std::move(*payload), Clock::now() + kProposalTimeout, std::move(on_applied));
+        propose_unless_closed(host_, ShardId{request.shard()}, std::move(*payload), kProposalTimeout,
+                              std::move(on_applied));
       });
     });
   });

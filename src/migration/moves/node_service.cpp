@@ -5,6 +5,8 @@
 #include <condition_variable>
 #include <random>
 
+#include "migration/moves/migration_batches.h"
+#include "migration/moves/orphaned_copies.h"
 #include "migration/moves/shard_pages.h"
 #include "migration/moves/stored_state.h"
 #include "replica/replica_host.h"
@@ -102,17 +104,9 @@ class MigrationService::Worker {
   }
 
   // Call it on the loop's thread.
-  void propose_record(ShardId shard, std::string payload, StatusCallback on_applied) {
-    ReplicaDriver* driver = host_.find_replica(shard);
-    if (driver == nullptr) {
-      on_applied(
-          make_error(ErrorCode::kNotPrimary, "this node has no replica of shard {}", to_underlying(shard)));
-      return;
-    }
-    driver->propose(std::move(payload), Clock::now() + kWriteTimeout,
-                    [on_applied = std::move(on_applied)](const Result<AppliedWrite>& outcome) mutable {
-                      on_applied(outcome.map([](const AppliedWrite& /*write*/) {}));
-                    });
+  void store_copies(proto::MigrationCopyRequest request, StatusCallback on_applied) {
+    propose_unless_closed(host_, ShardId{request.shard()}, std::move(*request.mutable_payload()),
+                          kWriteTimeout, std::move(on_applied));
   }
 
   void stop() {
@@ -220,10 +214,12 @@ class MigrationService::Worker {
         record_status(count_passages(shard, task.census_attempt));
       } else if (task.kind == ShardTask::Kind::kLogStep) {
         steps.emplace_back(shard.get_shard(), std::move(task.step));
-      } else if (task.kind == ShardTask::Kind::kSweep) {
+      } else if (task.kind != ShardTask::Kind::kWait) {
         const Status status = shard.create_view().and_then([&](const auto& view) {
-          return read_sweep(shard.get_shard(), *view, shard.report.state(), unfinished_hashes,
-                            *task.step.mutable_sweep());
+          return task.kind == ShardTask::Kind::kRemoveCopies
+                     ? remove_orphaned_copies(shard.get_shard(), *view, command)
+                     : read_sweep(shard.get_shard(), *view, shard.report.state(), unfinished_hashes,
+                                  *task.step.mutable_sweep());
         });
         if (status) {
           steps.emplace_back(shard.get_shard(), std::move(task.step));
@@ -241,6 +237,20 @@ class MigrationService::Worker {
       copy_round_ = read_copy_round(command, copy_tasks);
     }
     send_copies();
+  }
+
+  Status remove_orphaned_copies(ShardId shard, const ShardView& view,
+                                const proto::MigrationCommand& command) {
+    return visit_orphaned_copies(
+        shard, view, command, rpc_, is_stopped_, [&](std::span<const PassageRecord> copies) {
+          for (const PassageRecord& copy : copies) {
+            spdlog::warn("the migration removes the copy of the passage {:?}, which its shard no longer has",
+                         copy.id);
+          }
+          StatusCollector proposal;
+          post_proposal(shard, encode_migration_deletes(copies), proposal.add_operation());
+          return proposal.wait_for_all(kWriteTimeout, is_stopped_).front();
+        });
   }
 
   Status count_passages(PrimaryShard& shard, uint32_t attempt) {
@@ -338,15 +348,27 @@ class MigrationService::Worker {
     }
   }
 
+  void post_proposal(ShardId shard, std::string payload, StatusCallback on_applied) {
+    loop_.post([this, shard, payload = std::move(payload), on_applied = std::move(on_applied)]() mutable {
+      ReplicaDriver* driver = host_.find_replica(shard);
+      if (driver == nullptr) {
+        on_applied(
+            make_error(ErrorCode::kNotPrimary, "this node has no replica of shard {}", to_underlying(shard)));
+        return;
+      }
+      driver->propose(std::move(payload), Clock::now() + kWriteTimeout,
+                      [on_applied = std::move(on_applied)](const Result<AppliedWrite>& outcome) mutable {
+                        on_applied(outcome.map([](const AppliedWrite& /*write*/) {}));
+                      });
+    });
+  }
+
   void log_steps(const ShardSteps& steps) {
     StatusCollector proposals;
     for (const auto& [shard, step] : steps) {
       proto::LogRecord record;
       record.set_migration_step(step.SerializeAsString());
-      loop_.post([this, shard = shard, payload = record.SerializeAsString(),
-                  on_applied = proposals.add_operation()]() mutable {
-        propose_record(shard, std::move(payload), std::move(on_applied));
-      });
+      post_proposal(shard, record.SerializeAsString(), proposals.add_operation());
     }
     std::ranges::for_each(proposals.wait_for_all(kWriteTimeout, is_stopped_),
                           std::bind_front(&Worker::record_status, this));
@@ -385,10 +407,10 @@ void MigrationService::register_methods(RpcServer& server) {
       });
   server.register_method<proto::MigrationCopyRequest, proto::MigrationCopyResponse>(
       [this](proto::MigrationCopyRequest request, Responder<proto::MigrationCopyResponse> respond) {
-        worker_->propose_record(ShardId{request.shard()}, std::move(*request.mutable_payload()),
-                                [respond = std::move(respond)](const Status& status) mutable {
-                                  respond(status.map([] { return proto::MigrationCopyResponse(); }));
-                                });
+        worker_->store_copies(std::move(request),
+                              [respond = std::move(respond)](const Status& status) mutable {
+                                respond(status.map([] { return proto::MigrationCopyResponse(); }));
+                              });
       });
 }
 

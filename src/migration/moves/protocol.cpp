@@ -75,7 +75,7 @@ bool change_state(const Step& step, proto::MigrationState& state, const ShardCou
       state.clear_unfinished_document_hashes();
       return true;
     case Step::kDeleteDamaged:
-      return may_delete_passage(state, step.delete_damaged().version());
+      return accepts_delete_step(state) && may_delete_passage(state, step.delete_damaged().version());
     case Step::KIND_NOT_SET:
       break;
   }
@@ -88,10 +88,25 @@ ShardTask::Kind plan_copy(const Command& command, const proto::MigrationState& s
   }
   if (state.attempt() < command.attempt()) {
     step.mutable_begin_copy()->set_attempt(command.attempt());
-    return ShardTask::Kind::kLogStep;
+    return command.attempt() > 1 ? ShardTask::Kind::kRemoveCopies : ShardTask::Kind::kLogStep;
   }
   step.mutable_copy_progress()->set_attempt(state.attempt());
   return state.copied_version() < state.frozen_version() ? ShardTask::Kind::kCopy : ShardTask::Kind::kWait;
+}
+
+ShardTask::Kind plan_count(const Command& command, const proto::ShardMigrationReport& report, Step& step) {
+  const proto::MigrationState& state = report.state();
+  if (!may_copy(state) || state.attempt() != command.attempt() ||
+      state.copied_version() < state.frozen_version() || report.census().attempt() >= command.attempt()) {
+    return ShardTask::Kind::kWait;
+  }
+  if (state.copied_version() >= state.frozen_version() + kDrainedCopyOffset) {
+    return ShardTask::Kind::kCount;
+  }
+  step.mutable_copy_progress()->set_attempt(state.attempt());
+  step.mutable_copy_progress()->set_copied_version(
+      state.frozen_version() + (is_closed(state) ? kDrainedCopyOffset : kClosedCopyOffset));
+  return ShardTask::Kind::kLogStep;
 }
 
 ShardTask::Kind plan_step(const Command& command, const proto::ShardMigrationReport& report, Step& step) {
@@ -106,7 +121,7 @@ ShardTask::Kind plan_step(const Command& command, const proto::ShardMigrationRep
     return plan_copy(command, state, step);
   }
   if (command.goal() == Command::COUNT) {
-    return may_copy(state) && report.census().attempt() < command.attempt() ? Kind::kCount : Kind::kWait;
+    return plan_count(command, report, step);
   }
   if (command.goal() == Command::SEAL && stage == proto::MIGRATION_FROZEN) {
     step.mutable_seal()->set_outgoing_count(report.census().outgoing().count());
@@ -145,6 +160,13 @@ std::optional<ShardId> MoveRules::find_destination(std::string_view id, Version 
   return destination == shard_ ? std::nullopt : std::optional(destination);
 }
 
+std::optional<ShardId> MoveRules::find_source(std::string_view id, Version version) const {
+  if (!is_copy(version) || compute_shard(id, shard_count_) != shard_) {
+    return std::nullopt;
+  }
+  return ShardId{compute_jump_hash(hash_bytes(id), shard_count_)};
+}
+
 bool MoveRules::is_hidden(std::string_view id, Version version) const {
   return is_switched_ ? find_destination(id, version).has_value() : is_copy(version);
 }
@@ -152,8 +174,8 @@ bool MoveRules::is_hidden(std::string_view id, Version version) const {
 void MoveRules::add_to_census(proto::ShardCensus& census, std::string_view id, Version version,
                               uint64_t content_hash) const {
   proto::PassageSum* sum = nullptr;
-  if (is_copy(version) && compute_shard(id, shard_count_) == shard_) {
-    sum = &(*census.mutable_incoming())[compute_jump_hash(hash_bytes(id), shard_count_)];
+  if (const std::optional<ShardId> source = find_source(id, version)) {
+    sum = &(*census.mutable_incoming())[to_underlying(*source)];
   } else if (find_destination(id, version)) {
     sum = census.mutable_outgoing();
   } else {

@@ -6,9 +6,9 @@
 // 1. Freeze. Each shard logs the end of its writes.
 // 2. Copy. Each shard sends the passages that move to their new shards, which store and index them, but hide
 //    them. The copies get versions above all that any shard has issued, because versions are entity tags.
-// 3. Count. Each shard reads its records, and sums up those that move away and those that have arrived.
-// Unless
-//    the sums agree, the copy is repeated.
+// 3. Count. Each shard closes, so that no late copy follows. It then reads its records, and sums up those
+//    that move away and those that have arrived. Unless the sums agree, each shard removes the copies of
+//    passages that have been deleted, and the copy is repeated.
 // 4. Seal, and then switch. A switched shard shows its copies, and hides the passages that have moved away.
 //    Once all have switched, the controller publishes the new shard map.
 // 5. Sweep. Each shard deletes the passages that have moved away.
@@ -39,6 +39,8 @@ class MoveRules {
   bool is_copy(Version version) const { return version > frozen_version_; }
   // Returns nothing if the passage stays.
   std::optional<ShardId> find_destination(std::string_view id, Version version) const;
+  // Returns the shard that has sent the passage, or nothing if it is no copy.
+  std::optional<ShardId> find_source(std::string_view id, Version version) const;
   // Whether reads must leave the passage out.
   bool is_hidden(std::string_view id, Version version) const;
   void add_to_census(proto::ShardCensus& census, std::string_view id, Version version,
@@ -56,11 +58,37 @@ inline bool is_legacy_read_valid(const proto::MigrationState& state) {
   return state.stage() < proto::MIGRATION_SEALED;
 }
 
-// Whether the passage with this version may still be deleted, given that its text is unreadable. No round
-// that has read it has ended then, so no other shard is expected to have a copy.
+// After an attempt's copy, a shard logs two more CopyProgress steps, with these offsets from frozen_version.
+// Once its primary has applied the first, it proposes no more batches. So they all precede the second.
+inline constexpr Version kClosedCopyOffset = 1;
+inline constexpr Version kDrainedCopyOffset = 2;
+
+// Whether the shard refuses copies and deletes of damaged passages until its next attempt.
+inline bool is_closed(const proto::MigrationState& state) {
+  return state.copied_version() >= state.frozen_version() + kClosedCopyOffset;
+}
+
+// Whether the passage with this version may still be deleted, given that its text is unreadable. Another
+// shard may have a copy, which the census then finds.
 inline bool may_delete_passage(const proto::MigrationState& state, Version version) {
-  return state.stage() == proto::MIGRATION_FROZEN && state.attempt() <= 1 &&
-         version > state.copied_version() && version <= state.frozen_version();
+  return state.stage() == proto::MIGRATION_FROZEN && version > state.copied_version() &&
+         version <= state.frozen_version();
+}
+
+// In later attempts, the step has no effect, and a batch deletes the passage instead.
+inline bool accepts_delete_step(const proto::MigrationState& state) {
+  return state.attempt() <= 1;
+}
+
+// A shard that has lost all its replicas has deleted nothing, so the copies are all that is left of it.
+inline bool was_empty_at_freeze(const proto::MigrationState& state) {
+  return state.frozen_version() == 0;
+}
+
+// Whether a copy may be removed if the shard that has sent it lacks its ID. source_state is from after that
+// read.
+inline bool may_remove_copy(const proto::MigrationState& source_state) {
+  return source_state.stage() <= proto::MIGRATION_SWITCHED && !was_empty_at_freeze(source_state);
 }
 
 // What a shard's log has made of the step's other inputs.
@@ -81,6 +109,8 @@ struct ShardTask {
     kLogStep,
     // Sends the passages after MigrationState.copied_version, and then logs the step with its progress.
     kCopy,
+    // Removes the copies of deleted passages, and then logs the step.
+    kRemoveCopies,
     // Sets the report's census.
     kCount,
     // Reads the passages after MigrationState.swept_version, and logs the step with them.

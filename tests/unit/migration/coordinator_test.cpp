@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "membership/cluster_view.h"
+#include "migration/moves/protocol.h"
 
 namespace driftless {
 namespace {
@@ -30,6 +31,31 @@ TEST(MigrationCoordinator, names_a_mismatch_that_repeated_copies_leave) {
   }
   EXPECT_THAT(plan.progress.blocked_reason, testing::HasSubstr("shard 0 differ: expected count=1"));
   EXPECT_TRUE(plan.shard_map.is_legacy());
+}
+
+TEST(MigrationCoordinator, accepts_copies_without_a_source_only_if_that_was_empty) {
+  for (const Version frozen_version : {0, 5}) {
+    MigrationCoordinator coordinator(2);
+    proto::ShardMigrationReport source = make_report(0, proto::MIGRATION_FROZEN, 1);
+    source.mutable_state()->set_frozen_version(frozen_version);
+    source.mutable_state()->set_copied_version(frozen_version);
+    coordinator.record_report(source);
+    proto::ShardMigrationReport destination = make_report(1, proto::MIGRATION_FROZEN, 1);
+    (*destination.mutable_census()->mutable_incoming())[0].set_count(1);
+    coordinator.record_report(destination);
+    EXPECT_EQ(coordinator.plan_migration().command.goal(),
+              frozen_version == 0 ? proto::MigrationCommand::SEAL : proto::MigrationCommand::COPY);
+  }
+}
+
+TEST(MigrationCoordinator, begins_another_attempt_if_a_closed_shard_has_to_accept_copies) {
+  MigrationCoordinator coordinator(2);
+  coordinator.record_report(make_report(0, proto::MIGRATION_FROZEN, 0));
+  proto::ShardMigrationReport closed = make_report(1, proto::MIGRATION_FROZEN, 1);
+  closed.mutable_state()->set_copied_version(kClosedCopyOffset);
+  coordinator.record_report(closed);
+  EXPECT_EQ(coordinator.plan_migration().command.attempt(), 2);
+  EXPECT_EQ(coordinator.plan_migration().command.attempt(), 2);
 }
 
 TEST(MigrationCoordinator, recovers_the_map_after_a_rollback_of_etcd) {

@@ -3,9 +3,11 @@
 // any two steps.
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <random>
+#include <set>
 
 #include "common/hash.h"
 #include "migration/moves/coordinator.h"
@@ -16,6 +18,7 @@ namespace {
 
 constexpr int kMaxStepCount = 400'000;
 constexpr int kStepCountAfterEnd = 3000;
+constexpr size_t kMaxDamagedTextCount = 12;
 
 struct SimulatedPassage {
   Version version = 0;
@@ -51,6 +54,9 @@ struct SimulationOptions {
   // Before any shard is sealed, one returns to its state before the migration.
   bool loses_copies = false;
   bool damages_copy = false;
+  // Texts become unreadable, and the operator deletes their passages.
+  bool damages_texts = false;
+  bool refuses_late_copies = true;
 };
 
 class MigrationSimulation {
@@ -78,6 +84,8 @@ class MigrationSimulation {
   const std::string& get_violation() const { return violation_; }
   const std::string& get_blocked_reason() const { return blocked_reason_; }
   bool has_damaged_copy() const { return has_damaged_copy_; }
+  int get_removed_copy_count() const { return removed_copy_count_; }
+  int get_repeated_attempt_delete_count() const { return repeated_attempt_delete_count_; }
   int get_legacy_read_count() const { return legacy_read_count_; }
   uint32_t get_attempt() const { return shards_.front().state.attempt(); }
 
@@ -95,6 +103,7 @@ class MigrationSimulation {
   }
 
   void run_step() {
+    apply_entry(draw_shard());
     const size_t choice = draw_index(100);
     if (choice < 40) {
       deliver_message();
@@ -108,6 +117,9 @@ class MigrationSimulation {
       gateway_maps_[draw_index(gateway_maps_.size())] = stored_map_;
     } else if (choice < 98) {
       write_passage();
+      damage_text();
+      delete_damaged_passage();
+      resend_late_copy();
     } else if (draw_index(8) == 0) {
       inject_fault();
     }
@@ -127,6 +139,93 @@ class MigrationSimulation {
         get_shard(shard).state.attempt() == 1) {
       get_shard(shard) = legacy_shards_[to_underlying(shard)];
     }
+  }
+
+  void damage_text() {
+    const ShardId shard = draw_shard();
+    const SimulatedShard& source = get_shard(shard);
+    if (!options_.damages_texts || damaged_ids_.size() >= kMaxDamagedTextCount ||
+        source.state.stage() != proto::MIGRATION_FROZEN || draw_index(4) != 0) {
+      return;
+    }
+    Version last_version = 0;
+    if (const auto page = read_page(shard, source.state.copied_version(), last_version); !page.empty()) {
+      damaged_ids_.insert(page.begin()->second);
+    }
+  }
+
+  void delete_damaged_passage() {
+    for (const std::string& id : damaged_ids_) {
+      const ShardId shard_id = ShardMap::create_legacy(shard_count_).find_passage_shard(id);
+      SimulatedShard& shard = get_shard(shard_id);
+      const auto passage = shard.passages.find(id);
+      if (passage == shard.passages.end() || !may_delete_passage(shard.state, passage->second.version)) {
+        continue;
+      }
+      proto::MigrationStep step;
+      step.mutable_delete_damaged()->set_version(passage->second.version);
+      propose_batch(shard_id, [this, &shard, id, step, is_step = accepts_delete_step(shard.state)] {
+        ShardCounters counters;
+        if ((is_step ? apply_migration_step(step, shard.state, counters) : shard.is_migrating()) &&
+            shard.passages.erase(id) != 0) {
+          repeated_attempt_delete_count_ += is_step ? 0 : 1;
+          expected_contents_.erase(id);
+          ++write_count_;
+        }
+      });
+    }
+  }
+
+  // As from a deposed primary, at the worst time.
+  void resend_late_copy() {
+    for (const std::string& id : damaged_ids_) {
+      if (sent_copies_.contains(id) &&
+          get_shard(compute_shard(id, shard_count_)).state.stage() >= proto::MIGRATION_SEALED) {
+        sent_copies_.extract(id).mapped()();
+      }
+    }
+  }
+
+  // As propose_unless_closed(). The entry is applied later, but in the order of the log.
+  void propose_batch(ShardId shard, std::function<void()> apply) {
+    if (!options_.refuses_late_copies || !is_closed(get_shard(shard).state)) {
+      append_entry(shard, std::move(apply));
+    }
+  }
+
+  void append_entry(ShardId shard, std::function<void()> apply) {
+    unapplied_entries_[to_underlying(shard)].push_back(std::move(apply));
+  }
+
+  void apply_entry(ShardId shard) {
+    if (auto& entries = unapplied_entries_[to_underlying(shard)]; !entries.empty()) {
+      const std::function<void()> apply = std::move(entries.front());
+      entries.pop_front();
+      apply();
+    }
+  }
+
+  void remove_orphaned_copies(ShardId shard, const proto::MigrationStep& step) {
+    std::vector<std::pair<std::string, Version>> orphans;
+    for (const auto& [id, passage] : get_shard(shard).passages) {
+      if (const auto source = MoveRules(shard, get_shard(shard).state).find_source(id, passage.version);
+          source && !get_shard(*source).passages.contains(id) && may_remove_copy(get_shard(*source).state)) {
+        orphans.emplace_back(id, passage.version);
+      }
+    }
+    send_message([=, this] {
+      append_entry(shard, [=, this] {
+        SimulatedShard& destination = get_shard(shard);
+        for (const auto& [id, version] : orphans) {
+          if (destination.is_migrating() && destination.passages.contains(id) &&
+              destination.passages.at(id).version == version) {
+            destination.passages.erase(id);
+            ++removed_copy_count_;
+          }
+        }
+        propose_step(shard, step);
+      });
+    });
   }
 
   void send_message(std::function<void()> deliver) { messages_.push_back(std::move(deliver)); }
@@ -182,6 +281,8 @@ class MigrationSimulation {
       propose_step(shard, task.step);
     } else if (task.kind == ShardTask::Kind::kCopy) {
       copy_page(shard, std::move(task.step));
+    } else if (task.kind == ShardTask::Kind::kRemoveCopies) {
+      remove_orphaned_copies(shard, task.step);
     } else if (task.kind == ShardTask::Kind::kSweep) {
       sweep_page(shard, std::move(task.step));
     } else if (task.kind == ShardTask::Kind::kCount) {
@@ -214,17 +315,25 @@ class MigrationSimulation {
   void copy_page(ShardId shard, proto::MigrationStep step) {
     Version last_version = 0;
     const auto page = read_page(shard, get_shard(shard).state.copied_version(), last_version);
+    if (std::ranges::any_of(page, [&](const auto& entry) { return damaged_ids_.contains(entry.second); })) {
+      return;
+    }
     step.mutable_copy_progress()->set_copied_version(last_version);
     const auto pending_ids = std::make_shared<std::map<Version, std::string>>(page);
     for (const auto& [version, id] : page) {
       const ShardId destination =
           MoveRules(shard, get_shard(shard).state).find_destination(id, version).value();
-      send_message([=, this, version = version, id = id, content = get_shard(shard).passages.at(id).content] {
-        if (store_copy(get_shard(destination), id, content, step.version_floor()) &&
-            pending_ids->erase(version) != 0 && pending_ids->empty()) {
-          propose_step(shard, step);
-        }
-      });
+      const auto deliver = [=, this, version = version, id = id,
+                            content = get_shard(shard).passages.at(id).content] {
+        propose_batch(destination, [=, this] {
+          if (store_copy(get_shard(destination), id, content, step.version_floor()) &&
+              pending_ids->erase(version) != 0 && pending_ids->empty()) {
+            propose_step(shard, step);
+          }
+        });
+      };
+      send_message(deliver);
+      sent_copies_[id] = deliver;
     }
     if (page.empty()) {
       propose_step(shard, step);
@@ -253,7 +362,7 @@ class MigrationSimulation {
   }
 
   void propose_step(ShardId shard_id, const proto::MigrationStep& step) {
-    send_message([this, shard_id, step] {
+    const auto apply_step = [this, shard_id, step] {
       SimulatedShard& shard = get_shard(shard_id);
       ShardCounters counters{shard.last_version, shard.passages.size()};
       if (!apply_migration_step(step, shard.state, counters)) {
@@ -271,7 +380,8 @@ class MigrationSimulation {
             "a passage without an equal copy was deleted");
         return true;
       });
-    });
+    };
+    send_message([=, this] { append_entry(shard_id, apply_step); });
   }
 
   // Reads one shard in each step, like a count or a search.
@@ -292,8 +402,11 @@ class MigrationSimulation {
       }
     } else {
       const bool is_legacy = read->map.is_legacy();
-      if (is_legacy ? !options_.checks_legacy_reads || is_legacy_read_valid(get_shard(draw_shard()).state)
-                    : read->write_count == write_count_) {
+      // Only the delete of a damaged passage can overlap a valid legacy read.
+      if (is_legacy
+              ? (!options_.checks_legacy_reads || is_legacy_read_valid(get_shard(draw_shard()).state)) &&
+                    (!options_.damages_texts || read->write_count == write_count_)
+              : read->write_count == write_count_) {
         check_invariant(std::ranges::equal(read->result, expected_contents_), "a read is not exact");
         legacy_read_count_ += is_legacy ? 1 : 0;
       }
@@ -353,12 +466,17 @@ class MigrationSimulation {
   std::vector<ShardMap> gateway_maps_{3, stored_map_};
   std::array<std::optional<SimulatedRead>, 4> reads_;
   std::vector<std::function<void()>> messages_;
+  std::vector<std::deque<std::function<void()>>> unapplied_entries_{shard_count_};
+  std::set<std::string> damaged_ids_;
+  std::map<std::string, std::function<void()>> sent_copies_;  // By ID.
 
   std::map<std::string, uint64_t> expected_contents_;
   std::vector<std::string> written_ids_;
   Version max_legacy_version_ = 0;
   uint64_t write_count_ = 0;
   int legacy_read_count_ = 0;
+  int removed_copy_count_ = 0;
+  int repeated_attempt_delete_count_ = 0;
   bool has_damaged_copy_ = false;
   std::string blocked_reason_;
   std::string violation_;
@@ -398,6 +516,31 @@ TEST(MigrationSimulation, deletes_nothing_if_a_copy_differs) {
       ASSERT_EQ(simulation.get_violation(), "") << "seed=" << seed;
     }
   }
+}
+
+TEST(MigrationSimulation, finishes_without_the_damaged_passages_that_were_deleted) {
+  int removed_copy_count = 0;
+  int repeated_attempt_delete_count = 0;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    MigrationSimulation simulation(seed, {.damages_texts = true});
+    simulation.run_simulation();
+    ASSERT_EQ(simulation.get_violation() + simulation.get_blocked_reason(), "") << "seed=" << seed;
+    removed_copy_count += simulation.get_removed_copy_count();
+    repeated_attempt_delete_count += simulation.get_repeated_attempt_delete_count();
+  }
+  EXPECT_GT(removed_copy_count, 100);
+  EXPECT_GT(repeated_attempt_delete_count, 100);
+}
+
+TEST(MigrationSimulation, revives_a_deleted_passage_if_shards_accept_late_copies) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    MigrationSimulation simulation(seed, {.damages_texts = true, .refuses_late_copies = false});
+    simulation.run_simulation();
+    if (!simulation.get_violation().empty()) {
+      return;
+    }
+  }
+  FAIL() << "no seed has a late copy";
 }
 
 TEST(MigrationSimulation, finds_wrong_reads_without_the_gateways_check) {
