@@ -13,7 +13,8 @@ ShardWallRules::ShardWallRules(const proto::WriteBatch& batch) {
   const proto::WallProtection& protection = batch.wall_protection();
   is_caller_restricted_ = protection.is_caller_restricted();
   if (!protection.allows_removal()) {
-    removal_ = protection.is_strict() ? WallRemoval::kStrict : WallRemoval::kRefuse;
+    removal_ = protection.is_strict() || protection.tracks_deletions() ? WallRemoval::kRefuse
+                                                                       : WallRemoval::kRefuseOmission;
   }
   if (!protection.covers_all_fields()) {
     fields_.emplace(protection.folded_field_names().begin(), protection.folded_field_names().end());

@@ -25,6 +25,8 @@ class ShardWallRules {
 
   bool is_active() const { return is_caller_restricted_ || removal_ != WallRemoval::kAllow; }
   bool is_caller_restricted() const { return is_caller_restricted_; }
+  bool allows_removal() const { return removal_ == WallRemoval::kAllow; }
+  const WallFields& get_fields() const { return fields_; }
 
   // The gateway has found the new metadata visible, so a put that keeps the values of all wall fields is
   // admitted. Any other mutation of stored passages needs the gateway's verdict on the present values.

@@ -102,6 +102,14 @@ WallSet::WallSet(std::span<const Wall* const> walls) {
   }
 }
 
+void WallSet::visit_conditions(absl::FunctionRef<void(const WallCondition&)> visit) const {
+  for (const auto& [name, conditions] : conditions_) {
+    for (const auto& condition : conditions) {
+      visit(*condition);
+    }
+  }
+}
+
 const WallField* WallSet::find_lifted_field(const WallFieldChange& change,
                                             const WallSet* skipped_walls) const {
   const std::vector<FieldAttributes> before = extract_passage_attributes(change.passage_id, change.before);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <map>
@@ -33,6 +34,7 @@ class WallCondition {
 
   const WallField& get_field() const { return field_; }
   const std::string& get_folded_name() const { return folded_name_; }
+  const std::string& get_filter_text() const { return filter_text_; }
   const Result<Filter>& get_filter() const;
   bool is_compiled() const { return is_compiled_; }
   // Whether the condition hides a passage with the attributes before, and none with the attributes after.
@@ -79,6 +81,8 @@ class WallSet {
 
   const std::set<WallField>& get_fields() const { return fields_; }
   const WallFields& get_folded_names() const { return folded_names_; }
+
+  void visit_conditions(absl::FunctionRef<void(const WallCondition&)> visit) const;
 
   // Returns the field by which change lifts a wall, or null. The walls of skipped_walls do not count.
   const WallField* find_lifted_field(const WallFieldChange& change,

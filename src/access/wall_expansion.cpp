@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "access/wall_update.h"
 #include "common/cluster_version.h"
 #include "common/concurrency/mutex.h"
 #include "common/hash.h"
@@ -76,14 +77,14 @@ class ExpandedWallSource final : public RestrictionSource {
   }
 };
 
-}  // namespace
-
-std::string expand_walls(const Visibility& visibility) {
+// Returns the restriction line of the walls that satisfy is_selected, or an empty string if none does.
+std::string format_expanded_line(const WallIndex& walls, WallIndex::WallPredicate is_selected,
+                                 bool is_widened) {
   // By the text around the values, and the number of the chunk.
   absl::flat_hash_map<std::tuple<std::string_view, std::string_view, uint32_t>, std::vector<std::string_view>>
       chunks;
-  visibility.get_walls().visit_records([&](const NamedWall& wall) {
-    if (visibility.is_excluded_by(wall)) {
+  walls.visit_records([&](const NamedWall& wall) {
+    if (is_selected(wall)) {
       const auto& [prefix, values, suffix] = wall.get_filter_parts();
       const uint32_t chunk = hash_bytes(values) % kChunkCount + (wall.is_allow_only() ? kChunkCount : 0);
       chunks[{prefix, suffix, chunk}].push_back(values);
@@ -97,16 +98,38 @@ std::string expand_walls(const Visibility& visibility) {
     filters.push_back(fmt::format("{}{}{}", std::get<0>(key), fmt::join(values, ","), std::get<1>(key)));
   }
   std::ranges::sort(filters);
+  return filters.empty() ? ""
+                         : fmt::format("{}{}[{}]\n", kRestrictionMark, is_widened ? kWideningMark : "",
+                                       fmt::join(filters, ","));
+}
+
+}  // namespace
+
+std::string expand_walls(const Visibility& visibility) {
   const bool is_widened = has_cluster_version(ClusterVersion::kRelease040);
-  std::string line = filters.empty() ? ""
-                                     : fmt::format("{}{}[{}]\n", kRestrictionMark,
-                                                   is_widened ? kWideningMark : "", fmt::join(filters, ","));
+  std::string line = format_expanded_line(
+      visibility.get_walls(), [&](const NamedWall& wall) { return visibility.is_excluded_by(wall); },
+      is_widened);
   const std::shared_ptr<const KeyWall>& key_wall = visibility.get_viewer().key_wall;
   if (!key_wall) {
     return line;
   }
   const std::string& text = key_wall->get_filter_text();
   return line + (is_widened ? format_json(widen_wall_conditions(parse_json(text).value_or(nullptr))) : text);
+}
+
+std::string expand_lifted_walls(const WallUpdate& update, const WallIndex& named_walls,
+                                const WallSet& key_walls) {
+  std::set<std::string_view> conditions;
+  key_walls.visit_conditions([&](const WallCondition& condition) {
+    if (update.lifts_wall(condition)) {
+      conditions.insert(condition.get_filter_text());
+    }
+  });
+  return format_expanded_line(
+             named_walls, [&](const NamedWall& wall) { return update.lifts_wall(wall); },
+             /*is_widened=*/true) +
+         (conditions.empty() ? "" : fmt::format("[{}]", fmt::join(conditions, ",")));
 }
 
 Result<Filter> parse_expanded_filter(std::string_view text, AmbiguousMatches ambiguous_matches) {

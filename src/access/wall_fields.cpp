@@ -49,7 +49,7 @@ std::optional<WallFieldChange> find_wall_field_change(const WallFields& fields, 
   }
   const json::object written = parse_metadata(new_metadata);
   json::object before = parse_metadata(stored_metadata);
-  if (removal == WallRemoval::kRefuse) {
+  if (removal == WallRemoval::kRefuseOmission) {
     // Canonically equivalent names are one field.
     std::set<std::string> written_names;
     for (const auto& member : written) {

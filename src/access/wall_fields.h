@@ -15,9 +15,11 @@ inline constexpr std::string_view kWallRemovalHeader = "Wall-Removal";
 
 // Which writes may show a stored passage to a caller from whom a wall hides it.
 enum class WallRemoval {
-  kStrict,  // None.
-  kRefuse,  // Those that give a field another value, but none that omits it.
-  kAllow,   // All.
+  kStrict,  // None, and no put of another version of a loaded file, which may be behind a wall under another
+            // ID.
+  kRefuse,  // None.
+  kRefuseOmission,  // Those that give a field another value. Only log entries of release 0.3.0 have it.
+  kAllow,           // All.
 };
 
 // value is that of kWallRemovalHeader. Empty means kRefuse.

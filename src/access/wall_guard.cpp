@@ -1,8 +1,11 @@
 #include "access/wall_guard.h"
 
+#include "access/deleted_wall_values.h"
 #include "access/file_line.h"
 #include "access/stored_wall_values.h"
 #include "access/wall_expansion.h"
+#include "access/wall_update.h"
+#include "common/cluster_version.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "schema/document_attributes.h"
@@ -109,6 +112,24 @@ std::string WallGuard::expand_caller_walls() {
   return filter;
 }
 
+Result<std::string> WallGuard::protect_update(std::string_view assignments,
+                                              const std::set<std::string>& changed_fields) {
+  if (removal_ == WallRemoval::kAllow || !has_cluster_version(ClusterVersion::kRelease040)) {
+    return "";
+  }
+  if (are_walls_unknown()) {
+    return make_error(
+        ErrorCode::kConflict,
+        "the gateway cannot verify that it knows every wall: repeat the update once the gateway "
+        "is ready, or pass --allow-wall-removal");
+  }
+  auto update = std::make_shared<const WallUpdate>(assignments, changed_fields);
+  std::string filter = expand_lifted_walls(*update, *walls_.named_walls, *walls_.key_walls);
+  const MutexLock lock(mutex_);
+  update_ = std::move(update);
+  return lifted_walls_ = std::move(filter);
+}
+
 Status WallGuard::check_file_fields(std::string_view line_metadata) const {
   if (are_walls_unknown()) {
     return make_error(ErrorCode::kConflict,
@@ -167,11 +188,24 @@ Status WallGuard::check_change(WallFieldChange change) {
   return {};
 }
 
+Status WallGuard::check_creation(std::string_view routing_key, std::string_view record,
+                                 std::string_view new_metadata) const {
+  if (removal_ != WallRemoval::kAllow &&
+      !repeats_deleted_wall_values(record, wall_fields_, routing_key, new_metadata)) {
+    return tl::unexpected(make_wall_removal_error());
+  }
+  return {};
+}
+
 proto::WallVerdict WallGuard::decide_mutation(std::string_view passage_id,
                                               const proto::StoredWallValues& stored,
                                               std::optional<std::string_view> new_metadata) {
   proto::WallVerdict verdict;
   verdict.set_values_digest(compute_values_digest(stored));
+  if (stored.has_replaced() && new_metadata && has_cluster_version(ClusterVersion::kRelease040)) {
+    verdict.set_deleted_wall_values(
+        add_deleted_wall_values("", wall_fields_, get_routing_key(passage_id), stored.replaced()));
+  }
   if (!std::ranges::all_of(stored.document(),
                            std::bind_front(&WallGuard::may_change_passage, this, passage_id))) {
     verdict.set_outcome(proto::WallVerdict::DOCUMENT_HIDDEN);
@@ -231,6 +265,7 @@ Status WallGuard::check_current_walls(const AllWalls& current, bool replaces_met
   }
   const MutexLock lock(mutex_);
   if ((viewer_ && harmless_walls_ != current.named_walls && is_caller_affected(*current.named_walls)) ||
+      (update_ && expand_lifted_walls(*update_, *current.named_walls, *current.key_walls) != lifted_walls_) ||
       (replaces_metadata && removal_ != WallRemoval::kAllow && is_replacement_affected(current))) {
     return make_error(ErrorCode::kConflict, "the API keys or walls changed while the request ran: repeat it");
   }
@@ -242,12 +277,12 @@ Error make_wall_removal_error(std::string_view field) {
   constexpr std::string_view kAdvice =
       "lift the wall with --allow-wall-removal or the header Wall-Removal: allow";
   if (field.empty()) {
-    return {
-        ErrorCode::kConflict,
-        fmt::format("metadata omits or changes a field by which a wall may hide the stored passage, or the "
-                    "document has another version of its file or none, so this one may be behind a wall "
-                    "under another ID: repeat the stored value, load the file itself, or {}",
-                    kAdvice)};
+    return {ErrorCode::kConflict,
+            fmt::format("metadata omits or changes a field by which a wall may hide the stored passage or "
+                        "the deleted one with this ID, or the "
+                        "document has another version of its file or none, so this one may be behind a wall "
+                        "under another ID: repeat the stored value, load the file itself, or {}",
+                        kAdvice)};
   }
   return {
       ErrorCode::kConflict,

@@ -21,6 +21,7 @@ class WallVerdict;
 class Visibility;
 class WallIndex;
 class WallSet;
+class WallUpdate;
 struct Viewer;
 
 // One state of all walls. Both are null if the gateway may have missed a wall.
@@ -50,6 +51,10 @@ class WallGuard {
                                     const std::set<std::string>& changed_fields);
   // Returns expand_walls() for a change by filter.
   std::string expand_caller_walls();
+  // Returns expand_lifted_walls() for an update by filter, or an empty filter if it may lift walls. Fails
+  // with kConflict if the walls are unknown.
+  [[nodiscard]] Result<std::string> protect_update(std::string_view assignments,
+                                                   const std::set<std::string>& changed_fields);
 
   // Fails with kConflict unless the metadata of a file's line names every field that some wall uses.
   [[nodiscard]] Status check_file_fields(std::string_view line_metadata) const;
@@ -58,6 +63,10 @@ class WallGuard {
   // has to be conditional on stored_metadata.
   [[nodiscard]] Status check_replacement(std::string_view passage_id, std::string_view stored_metadata,
                                          std::string_view new_metadata);
+
+  // The same for a passage that has been deleted. record is as in deleted_wall_values.h.
+  [[nodiscard]] Status check_creation(std::string_view routing_key, std::string_view record,
+                                      std::string_view new_metadata) const;
 
   // Decides a put or a delete that its shard has left undecided. new_metadata is absent for a delete.
   proto::WallVerdict decide_mutation(std::string_view passage_id, const proto::StoredWallValues& stored,
@@ -88,6 +97,8 @@ class WallGuard {
   std::set<WallFieldChange> accepted_changes_ GUARDED_BY(mutex_);
   // From reduce_passage_id() and select_wall_values().
   absl::flat_hash_set<std::pair<std::string, std::string>> visible_values_ GUARDED_BY(mutex_);
+  std::shared_ptr<const WallUpdate> update_ GUARDED_BY(mutex_);  // From protect_update().
+  std::string lifted_walls_ GUARDED_BY(mutex_);                  // Its result.
   bool has_expanded_walls_ GUARDED_BY(mutex_) = false;
   // These have been found not to affect the caller, since the last change of the two members above.
   std::shared_ptr<const WallIndex> harmless_walls_ GUARDED_BY(mutex_);

@@ -19,8 +19,8 @@ from .metadata import (
     METADATA,
     PLAIN_METADATA,
     SHARED_METADATA,
-    get_matter,
     is_inside_wall,
+    lifts_wall,
 )
 from .recorder import MUST_BE_ABSENT, build_document_lines
 from .workload import FINAL_TIMEOUT_S, Worker
@@ -252,7 +252,7 @@ class FeatureWorker(Worker):
         repeat_until(lambda: self._recorder.send_write([delete], False, delete["tag"])[0])
 
     def _omit_wall_field(self):
-        """A put without `matter` is refused exactly if the wall denies the stored value of that field."""
+        """A put without `matter` is refused exactly if it passes a condition of the wall that the stored one fails."""
         generator, passage_id = self._generator, f"reloaded-{self._owner}"
         stored = self._create_line(passage_id) | {"metadata": generator.choice(SPELLED_INDEXES)}
         repeat_until(lambda: self._recorder.send_write([stored], False, stored["tag"])[0])
@@ -260,7 +260,7 @@ class FeatureWorker(Worker):
             "metadata": generator.choice(PLAIN_INDEXES),
             "keeps_wall": True,
         }
-        if get_matter(METADATA[stored["metadata"]]) == 8:
+        if lifts_wall(METADATA[stored["metadata"]], METADATA[line["metadata"]]):
             line["must_reject"] = "wall_removal"
         is_bulk = generator.random() < 0.3
         repeat_until(lambda: self._recorder.send_write([line], is_bulk, line["tag"])[0], (200, 409))

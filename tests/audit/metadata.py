@@ -139,9 +139,20 @@ COLLAPSE_KEYS = {
 }
 
 
-def is_inside_wall(metadata):
+def evaluate_wall_conditions(metadata):
     client = unicodedata.normalize("NFKC", metadata["client"]).casefold().replace("\u200b", "").strip()
-    return metadata["type"] != "loan" and client != "acme" and get_matter(metadata) != 8
+    return [metadata["type"] != "loan", client != "acme", get_matter(metadata) != 8]
+
+
+def is_inside_wall(metadata):
+    return all(evaluate_wall_conditions(metadata))
+
+
+def lifts_wall(stored_metadata, new_metadata):
+    results = zip(
+        evaluate_wall_conditions(stored_metadata), evaluate_wall_conditions(new_metadata), strict=True
+    )
+    return (False, True) in results
 
 
 def build_metadata(metadata_index, tag):

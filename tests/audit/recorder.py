@@ -6,7 +6,7 @@ import urllib.parse
 
 from .client import NOT_SENT
 from .dataset import find_document_id, list_passage_ids
-from .metadata import FILTERS, METADATA, build_metadata
+from .metadata import FILTERS, build_metadata
 
 # The `condition` of a line is this, or the version that it must replace.
 MUST_BE_ABSENT = "absent"
@@ -17,8 +17,8 @@ def is_unapplied(status):
 
 
 def may_remove_wall(line):
-    """Most puts draw their metadata at random, whatever the stored passage has in the wall's field `matter`."""
-    return "matter" not in METADATA[line["metadata"]] and not line.get("keeps_wall")
+    """Most puts draw their metadata at random, whatever the stored passage has in the wall's fields."""
+    return not line.get("keeps_wall")
 
 
 def build_passage_path(passage_id):
@@ -195,7 +195,7 @@ class Recorder:
 
     def _send_compound_write(self, path, body, key, lines, expected_counts, timeout_s=None):
         """Record the request as a write of lines. expected_counts has the bounds of fields of its reply."""
-        response = self._client.send_request("POST", path, body, key, timeout_s=timeout_s)
+        response = self._client.send_request("POST", path, body, key, {"Wall-Removal": "allow"}, timeout_s)
         reply = response.parse_json() if response.status == 200 else {}
         counts = {name: (reply.get(name, -1), *bounds) for name, bounds in expected_counts.items() if reply}
         statuses = [response.status] * len(lines)

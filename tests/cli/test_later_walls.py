@@ -300,7 +300,10 @@ def update_secret(workspace, **fields):
 
 
 def prepare_move(workspace, **updated_fields):
-    """Store only SECRET_ID, and rename its file."""
+    """Store only SECRET_ID, and rename its file. The earlier documents get a sync's mark, so their walls end with them."""
+    if workspace.admin.count_passages():
+        mark = {"filter": {"document": {"exists": True}}, "set": {"document_load": ["source", "deleting-0"]}}
+        workspace.admin.send_request("POST", "/v1/update", mark | {"confirm": True}).expect_json()
     workspace.admin.load_passages(
         [{"id": each["id"], "delete": True} for each in workspace.admin.list_passages()]
     )
@@ -419,3 +422,10 @@ def test_concurrent_update_and_conditional_delete_do_not_both_succeed(workspace)
             line = {"id": SECRET_ID, "delete": True, "metadata_hash": file["metadata_hash"]}
             workspace.admin.send_request("POST", "/v1/documents", [line])
             assert task.result().expect_json()["updated_count"] == workspace.admin.count_passages()
+
+
+def test_sync_does_not_reload_a_deleted_file_outside_its_later_wall(workspace, walled_secret):
+    workspace.run_command("delete", f"--filter=document={SECRET_ID}")
+    assert "--allow-wall-removal" in workspace.expect_refusal("room", "--sync", access="open", client="acme")
+    workspace.load_files("room", "--sync", "--allow-wall-removal", access="open", client="acme")
+    assert workspace.count_passages(walled_secret) == 2

@@ -4,7 +4,7 @@ import pytest
 from driftless import BulkError, Client, Document
 
 
-def test_strict_client_lifts_no_wall(start_cluster):
+def test_client_lifts_a_wall_only_with_permission(start_cluster):
     cluster = start_cluster(shards=1)
     cluster.client.put_passage("lease#0", "Rent.", {"document": "lease", "access": "restricted"})
     secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
@@ -12,10 +12,11 @@ def test_strict_client_lifts_no_wall(start_cluster):
         "key", "create", "ann", "--role", "read", "--deny", "access=restricted", "--api-key", secret
     )
     documents = [Document("lease", "Rent.", {"access": "open"})]
-    with (
-        Client(cluster.urls, api_key=secret, wall_removal="strict") as client,
-        pytest.raises(BulkError, match="wall"),
-    ):
-        client.write_documents(documents)
-    with Client(cluster.urls, api_key=secret) as client:
+    for options in ({}, {"wall_removal": "strict"}):
+        with (
+            Client(cluster.urls, api_key=secret, **options) as client,
+            pytest.raises(BulkError, match="wall"),
+        ):
+            client.write_documents(documents)
+    with Client(cluster.urls, api_key=secret, wall_removal="allow") as client:
         assert client.write_documents(documents) == 1

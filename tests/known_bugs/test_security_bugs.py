@@ -2,43 +2,14 @@
 
 import contextlib
 import shutil
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.audit_log import read_audit_lines
 from support.client import Client
 from support.database_files import get_database
 from support.disk_faults import DiskFaults
 from support.erasure import is_erasure_blocked
 from support.keys import connect, create_admin_key
 from support.waiting import wait_until
-
-
-@pytest.mark.long
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 313: the log has the IDs of an earlier read"
-)
-def test_audit_log_names_each_passage_that_a_document_delete_removes(start_small_cluster):
-    cluster = start_small_cluster()
-    secret = create_admin_key(cluster.client, "root")
-    writer, deleter = connect(cluster, secret), connect(cluster, secret)
-    passage_ids = [f"lease#{index}" for index in range(400)]
-
-    def add_passages():
-        for passage_id in passage_ids:
-            writer.put_passage(passage_id, "An added clause.", {"document": "lease"})
-
-    with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(add_passages)
-        while not future.done():
-            deleter.send_request("POST", "/v1/documents", {"id": "lease", "delete": True})
-        future.result()
-    deleted_ids = set(passage_ids) - {passage["id"] for passage in deleter.list_passages()}
-    lines = read_audit_lines(cluster, "root")
-    logged_ids = {
-        id_ for line in lines for id_ in line.get("deleted_ids", []) + line.get("intended_deletes", [])
-    }
-    assert deleted_ids - logged_ids == set()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 314: a foreign word file is ignored")

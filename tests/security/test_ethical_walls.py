@@ -207,7 +207,8 @@ def test_delete_guard_treats_hidden_passages_as_absent(walled):
 @pytest.mark.parametrize("office", ["london", "paris"], ids=["wholly_hidden", "partly_hidden"])
 def test_hidden_document_cannot_be_amended_or_deleted(secured, walled, office):
     document = {"id": "contract", "text": f"{TEXT} " * 100, "office": office}
-    secured.admin.send_request("POST", "/v1/documents", document).expect_json()
+    permission = {"Wall-Removal": "allow"}
+    secured.admin.send_request("POST", "/v1/documents", document, permission).expect_json()
     secured.admin.put_passage("contract#2", TEXT, {"document": "contract", "office": "london"})
     stored_passages = secured.admin.list_passages({"document": "contract"})
     for change in ({"text": TEXT}, {"text": f"{TEXT} " * 300}, {"delete": True}):
@@ -216,7 +217,9 @@ def test_hidden_document_cannot_be_amended_or_deleted(secured, walled, office):
         ).expect_json()
         assert [error["status"] for error in reply["errors"]] == [403]
     assert secured.admin.list_passages({"document": "contract"}) == stored_passages
-    secured.admin.send_request("POST", "/v1/documents", document | {"office": "paris"}).expect_json()
+    secured.admin.send_request(
+        "POST", "/v1/documents", document | {"office": "paris"}, permission
+    ).expect_json()
     assert (
         walled.send_request("POST", "/v1/documents", {"id": "contract", "delete": True}).expect_json()[
             "acknowledged"

@@ -35,7 +35,7 @@ def test_key_cannot_add_a_passage_to_a_hidden_document(secured, walled):
 def test_amendment_does_not_expose_a_document_of_which_one_clause_is_shared(secured, walled):
     write_document(secured.admin, "shared")
     path = make_passage_path("shared#1")
-    secured.admin.send_request("PUT", path, NOTE).expect_json()
+    secured.admin.send_request("PUT", path, NOTE, {"Wall-Removal": "allow"}).expect_json()
     walled.send_request("PUT", path, NOTE).expect_error(403)
     walled.send_request("DELETE", path).expect_error(403)
     assert [error["status"] for error in write_document(secured.admin, "shared")["errors"]] == [409]

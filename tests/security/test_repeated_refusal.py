@@ -17,7 +17,12 @@ def walled_client(secured):
 
 def write_document(admin_client, document_id, **metadata):
     document = make_document(document_id, make_clauses(2), **metadata)
-    assert admin_client.send_request("POST", "/v1/documents", document).expect_json()["errors"] == []
+    assert (
+        admin_client.send_request("POST", "/v1/documents", document, {"Wall-Removal": "allow"}).expect_json()[
+            "errors"
+        ]
+        == []
+    )
 
 
 def send_write(client, method, passage_id, headers):

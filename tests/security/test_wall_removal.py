@@ -57,14 +57,15 @@ def test_reload_after_update_leaves_passage_hidden(secured, walled):
     ],
     ids=str,
 )
-def test_put_must_name_the_field_that_hides_the_passage(secured, walled, metadata):
+def test_put_must_repeat_the_field_that_hides_the_passage(secured, walled, metadata):
     secured.admin.send_request("DELETE", "/v1/passages/hidden").expect_json()
-    secured.admin.put_passage("hidden", TEXT, metadata)
+    secured.admin.put_passage("hidden", TEXT, metadata, {"Wall-Removal": "allow"})
     assert "wall" in send_put(secured, "hidden", {}).expect_error(409)
     assert secured.admin.get_passage("hidden")["text"] == TEXT
 
     send_put(secured, "hidden", metadata).expect_json()
-    send_put(secured, "hidden", dict.fromkeys(metadata)).expect_json()
+    send_put(secured, "hidden", dict.fromkeys(metadata)).expect_error(409)
+    send_put(secured, "hidden", dict.fromkeys(metadata), {"Wall-Removal": "allow"}).expect_json()
     assert walled.get_passage("hidden")["text"] == "changed"
 
 
@@ -164,7 +165,7 @@ def test_long_deny_list_refuses_no_put_after_a_delete_in_the_same_request(privat
     for field in ("client", "office"):
         private_secured.admin.declare_field(field)
         private_secured.create_key(f"{field}-wall", deny={field: values})
-    private_secured.admin.put_passage("stored", TEXT, {"client": "value-7"})
+    private_secured.admin.put_passage("stored", TEXT, {"client": "globex"})
     lines = [
         {"id": "stored", "delete": True},
         {"id": "stored", "text": TEXT, "metadata": {"office": "rome"}},

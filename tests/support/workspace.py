@@ -73,8 +73,8 @@ class Workspace:
         return int(self.run_command("count", api_key=api_key).stdout)
 
     def reset_cluster(self):
-        """Delete all passages, and revoke all keys with a wall."""
-        self.admin.load_passages([{"id": each["id"], "delete": True} for each in self.admin.list_passages()])
+        """Revoke all keys with a wall, and then delete all passages, so that no wall outlives its passage."""
         for key in self.admin.send_request("GET", "/v1/keys").expect_json()["keys"]:
             if (key["allow"] or key["deny"]) and not key["revoked"]:
                 self.admin.send_request("DELETE", f"/v1/keys/{key['name']}").expect_json()
+        self.admin.load_passages([{"id": each["id"], "delete": True} for each in self.admin.list_passages()])

@@ -1,6 +1,7 @@
 // count, list, delete and update, which select passages by a filter.
 #include <CLI/CLI.hpp>
 
+#include "access/wall_fields.h"
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
 #include "cli/commands.h"
@@ -162,6 +163,7 @@ struct UpdateOptions {
   std::vector<std::string> assignments;
   std::vector<std::string> removed_fields;
   std::string date_order;
+  bool may_remove_walls = false;
 };
 
 // An update succeeds even if no match has a removed field, which would hide that FIELD=VALUE was meant.
@@ -189,7 +191,8 @@ Status update_passages(GatewayClient& client, json::object request, const Update
   request["set"] = *assignments;
   request["remove"] = json::array(options.removed_fields.begin(), options.removed_fields.end());
   return send_change(client, "/v1/update", "updated", request,
-                     {{std::string(kDateOrderHeader), options.date_order}});
+                     {{std::string(kDateOrderHeader), options.date_order},
+                      {std::string(kWallRemovalHeader), options.may_remove_walls ? "allow" : "refuse"}});
 }
 
 void add_update_command(CLI::App& app) {
@@ -206,6 +209,8 @@ void add_update_command(CLI::App& app) {
       ->allow_extra_args(false);
   command->add_option("--remove", options->removed_fields, "Field to remove; repeatable")
       ->allow_extra_args(false);
+  command->add_flag("--allow-wall-removal", options->may_remove_walls,
+                    "Also change passages that thereby leave a wall");
   add_date_order_option(*command, options->date_order);
 }
 

@@ -1,6 +1,7 @@
 #include "gateway/api/change_request.h"
 
 #include "access/wall_guard.h"
+#include "common/cluster_version.h"
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
@@ -81,6 +82,18 @@ void find_named_document(json::value filter, ParsedChange& change) {
   change.has_one_condition = condition_count == 1;
 }
 
+proto::FilterChangeDefinition::Removal describe_removal(const WallGuard* guard) {
+  proto::FilterChangeDefinition::Removal removal;
+  if (guard != nullptr && has_cluster_version(ClusterVersion::kRelease040)) {
+    const WallFields& fields = guard->get_wall_fields();
+    removal.set_covers_all_fields(!fields);
+    if (fields) {
+      removal.mutable_folded_field_names()->Assign(fields->begin(), fields->end());
+    }
+  }
+  return removal;
+}
+
 Result<ParsedChange> parse_change(const ApiRequest& request, const Selection& selection,
                                   const ChangeRoute& route) {
   const Result<WriteOrigin> origin = parse_write_origin(request);
@@ -92,7 +105,7 @@ Result<ParsedChange> parse_change(const ApiRequest& request, const Selection& se
     *change.definition.mutable_update() = std::move(update->update);
     change.wall_status = std::move(update->wall_status);
   } else {
-    change.definition.mutable_removal();
+    *change.definition.mutable_removal() = describe_removal(request.caller.wall_guard.get());
   }
   if (selection.requested_filter.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "filter is empty: expected at least one condition");
@@ -134,7 +147,8 @@ std::optional<ParsedChange> identify_unbound_change(const ApiRequest& request, c
 // Whether error is an outcome that the request's retries have to get too.
 bool needs_refusal_record(const ApiRequest& request, const Error& error) {
   return !find_header(request.http.headers, kIdempotencyKeyHeader).empty() &&
-         (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kForbidden);
+         (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kForbidden ||
+          error.code == ErrorCode::kConflict);
 }
 
 // The shards check the new metadata of each match. This also refuses an update that has none.
@@ -155,6 +169,7 @@ struct SurveySummary {
   uint64_t match_count = 0;
   std::string filter_error;
   std::string metadata_error;
+  std::string wall_error;
 };
 
 SurveySummary summarize_surveys(const ChangeAttempt& attempt) {
@@ -163,6 +178,7 @@ SurveySummary summarize_surveys(const ChangeAttempt& attempt) {
     summary.match_count += survey.match_count();
     summary.filter_error = std::max(summary.filter_error, survey.filter_error());
     summary.metadata_error = std::max(summary.metadata_error, survey.metadata_error());
+    summary.wall_error = std::max(summary.wall_error, survey.wall_error());
   }
   return summary;
 }
@@ -210,13 +226,15 @@ Task<Result<Refusal>> review_change(const GatewayContext& context, const ApiRequ
         "request with \"confirm\": true (--confirm)",
         *mistake, summary.match_count);
   }
-  if (*refusal || summary.metadata_error.empty()) {
+  const std::string& reason = summary.metadata_error.empty() ? summary.wall_error : summary.metadata_error;
+  if (*refusal || reason.empty()) {
     co_return refusal;
   }
   if (selection.is_dry_run) {
-    co_return summary.metadata_error;
+    co_return reason;
   }
-  co_return make_error(ErrorCode::kInvalidArgument, "{}", summary.metadata_error);
+  co_return make_error(summary.metadata_error.empty() ? ErrorCode::kConflict : ErrorCode::kInvalidArgument,
+                       "{}", reason);
 }
 
 std::string report_dry_run(const ApiRequest& request, const ChangeRoute& route, const ChangeAttempt& attempt,

@@ -58,6 +58,11 @@ Result<ParsedUpdate> parse_metadata_update(const json::object& fields, const Wri
   WallGuard* guard = origin.caller.wall_guard.get();
   Status wall_status =
       guard != nullptr ? guard->check_update(update.assignments(), changed_fields) : Status();
+  if (guard != nullptr && wall_status) {
+    wall_status = guard->protect_update(update.assignments(), changed_fields).map([&](std::string filter) {
+      update.set_wall_filter(std::move(filter));
+    });
+  }
   return ParsedUpdate{std::move(update), std::move(wall_status)};
 }
 

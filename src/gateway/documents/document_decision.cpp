@@ -134,6 +134,10 @@ LineDecision DocumentDecider::decide_line(DocumentLine line) {
   }
   outcome.set_passage_count(line.texts.size());
   document.is_changed = true;
+  if (!line.texts.empty() || !document.metadata.empty()) {
+    document.deleted_metadata =
+        line.texts.empty() ? std::move(document.metadata) : std::vector<std::string>();
+  }
   document.metadata.clear();
   mutation.mutable_removal();
   mutation.clear_deleted_index_bounds();
@@ -217,6 +221,7 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
     return metadata;
   }
   DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_new_metadata(format_passage_id({id}), *metadata));
+  DRIFTLESS_RETURN_IF_ERROR(check_deleted_walls(id, *metadata));
   const Status status = check_replacement(line, id, *metadata);
   if (!status && rules_.keeps_later_walls && !line.amendment.keeps_metadata &&
       !get_base_metadata(line, id).empty() && is_file_line(line.has_id_list, line.metadata)) {
@@ -285,6 +290,17 @@ Result<std::string> DocumentDecider::keep_later_walls(const DocumentLine& line, 
   return metadata;
 }
 
+Status DocumentDecider::check_deleted_walls(const std::string& id, std::string_view metadata) const {
+  const Document& document = documents_.at(id);
+  WallGuard& guard = *rules_.wall_guard;
+  for (const std::string& deleted : document.deleted_metadata) {
+    DRIFTLESS_RETURN_IF_ERROR(has_delete_mark(deleted)
+                                  ? Status()
+                                  : guard.check_replacement(format_passage_id({id}), deleted, metadata));
+  }
+  return guard.check_creation(id, document.stored.deleted_wall_values(), metadata);
+}
+
 bool DocumentDecider::compares_text(const DocumentLine& line, const std::string& id) const {
   return !rules_.allows_source_change &&
          needs_text_comparison(describe_source(id, documents_.at(id).metadata, line.metadata)) &&
@@ -346,7 +362,9 @@ proto::DocumentMutation& DocumentDecider::prepare_mutation(const DocumentLine& l
   proto::DocumentMutation& mutation = mutations_[*document.mutation_index];
   const bool is_plain_delete = line.texts.empty() && line.ids.size() == 1 &&
                                !line.amendment.has_condition() && !rules_.is_caller_restricted();
-  if (!document.is_changed && !is_plain_delete && !rules_.is_cancellation) {
+  const bool depends_on_stored_state =
+      !document.is_changed || (rules_.wall_guard != nullptr && document.metadata.empty());
+  if (depends_on_stored_state && !is_plain_delete && !rules_.is_cancellation) {
     mutation.set_expected_metadata_digest(document.stored.metadata_digest());
     if (line.amendment.text_hash || compares_text(line, id)) {
       mutation.set_expected_text_hash(document.stored.text_hash());

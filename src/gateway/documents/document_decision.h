@@ -90,6 +90,7 @@ class DocumentDecider {
     proto::DocumentState stored;
     // Distinct, after the lines so far. Empty for an absent document.
     std::vector<std::string> metadata;
+    std::vector<std::string> deleted_metadata;  // What one of those lines has deleted since the last write.
     std::optional<size_t> mutation_index;
     bool is_changed = false;  // By one of those lines.
   };
@@ -105,6 +106,8 @@ class DocumentDecider {
   // did. Fails if that leaves a wall which declared_metadata, the result without this, is behind.
   [[nodiscard]] Result<std::string> keep_later_walls(const DocumentLine& line, const std::string& id,
                                                      std::string_view declared_metadata) const;
+  // Fails if metadata lifts a wall that the document was behind when it was deleted.
+  [[nodiscard]] Status check_deleted_walls(const std::string& id, std::string_view metadata) const;
   bool compares_text(const DocumentLine& line, const std::string& id) const;
   [[nodiscard]] Status check_file(const DocumentLine& line, const std::string& id) const;
   [[nodiscard]] Result<size_t> reserve_excess(const DocumentLine& line, size_t repeated_bytes,

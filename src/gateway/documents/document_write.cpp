@@ -1,5 +1,6 @@
 #include "gateway/documents/document_write.h"
 
+#include "common/cluster_version.h"
 #include "common/hash.h"
 #include "gateway/documents/document_plan.h"
 #include "gateway/documents/document_states.h"
@@ -105,7 +106,13 @@ class DocumentWrite {
       for (proto::DocumentMutation& mutation : rounds.take_mutations()) {
         deleted_ids.push_back(request_.caller.audit ? list_deleted_ids(mutation)
                                                     : std::vector<std::string>());
-        add_bulk_document(plan, deleted_ids.size() - 1, std::move(mutation)).set_request_id(request_id);
+        mutation.set_requires_listed_deletions(request_.caller.audit &&
+                                               has_cluster_version(ClusterVersion::kRelease040));
+        proto::WriteBatch& batch = add_bulk_document(plan, deleted_ids.size() - 1, std::move(mutation));
+        if (batch.documents_size() == 1) {
+          batch.set_request_id(request_id);
+          protect_walls(batch, rules_.wall_guard);
+        }
       }
       return Status();
     };

@@ -21,30 +21,6 @@ namespace {
 
 constexpr size_t kMaxIdempotencyKeyBytes = 512;
 
-void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
-  const WallGuard* guard = origin.caller.wall_guard.get();
-  if (guard == nullptr || origin.is_cancellation) {
-    return;
-  }
-  const bool may_lift_wall = guard->get_removal() != WallRemoval::kAllow &&
-                             !std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete);
-  if (batch.mutations().empty() || (!may_lift_wall && !guard->is_caller_restricted())) {
-    return;
-  }
-  const WallFields& fields = guard->get_wall_fields();
-  if (fields && fields->empty()) {
-    return;
-  }
-  proto::WallProtection& protection = *batch.mutable_wall_protection();
-  protection.set_is_strict(guard->get_removal() == WallRemoval::kStrict);
-  protection.set_allows_removal(!may_lift_wall);
-  protection.set_is_caller_restricted(guard->is_caller_restricted());
-  protection.set_covers_all_fields(!fields);
-  if (fields) {
-    protection.mutable_folded_field_names()->Assign(fields->begin(), fields->end());
-  }
-}
-
 Result<std::vector<uint64_t>> compute_code_digests(DriftService& drift, SpaceId space, TextSpan texts) {
   const size_t texts_per_task = choose_texts_per_task(texts.size());
   // Also without texts, one call checks that the space is loaded.
@@ -117,6 +93,32 @@ proto::Mutation& add_mutation(proto::WriteBatch& batch, PassageLine line) {
   return mutation;
 }
 
+void protect_walls(proto::WriteBatch& batch, const WallGuard* guard) {
+  if (guard == nullptr || (guard->get_wall_fields() && guard->get_wall_fields()->empty())) {
+    return;
+  }
+  const bool tracks_deletions = has_cluster_version(ClusterVersion::kRelease040);
+  const bool may_lift_wall =
+      guard->get_removal() != WallRemoval::kAllow &&
+      (!batch.documents().empty() || !std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete));
+  if (!tracks_deletions &&
+      (batch.mutations().empty() || (!may_lift_wall && !guard->is_caller_restricted()))) {
+    return;
+  }
+  const WallFields& fields = guard->get_wall_fields();
+  proto::WallProtection& protection = *batch.mutable_wall_protection();
+  protection.set_tracks_deletions(tracks_deletions);
+  // A shard of cluster version 1 has no other way to refuse a changed value.
+  protection.set_is_strict(guard->get_removal() == WallRemoval::kStrict ||
+                           (may_lift_wall && !tracks_deletions));
+  protection.set_allows_removal(!may_lift_wall);
+  protection.set_is_caller_restricted(guard->is_caller_restricted());
+  protection.set_covers_all_fields(!fields);
+  if (fields) {
+    protection.mutable_folded_field_names()->Assign(fields->begin(), fields->end());
+  }
+}
+
 void complete_batch(proto::WriteBatch& batch, std::string request_id, const WriteOrigin& origin) {
   for (proto::Mutation& mutation : *batch.mutable_mutations()) {
     if (origin.is_cancellation || mutation.is_metadata_hidden()) {
@@ -129,7 +131,8 @@ void complete_batch(proto::WriteBatch& batch, std::string request_id, const Writ
   batch.set_request_id(std::move(request_id));
   // Also without an idempotency key, because the gateway repeats a batch whose reply is lost.
   batch.set_records_refusals(has_cluster_version(ClusterVersion::kRelease040));
-  protect_walls(batch, origin);
+  protect_walls(
+      batch, origin.is_cancellation || batch.mutations().empty() ? nullptr : origin.caller.wall_guard.get());
 }
 
 Result<bool> check_line_walls(const WriteOrigin& origin, const PassageLine& line) {

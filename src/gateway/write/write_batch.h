@@ -40,6 +40,10 @@ bool is_cancellation(const ApiRequest& request);
 // Appends line to batch, and returns its mutation.
 proto::Mutation& add_mutation(proto::WriteBatch& batch, PassageLine line);
 
+// Sets the WallProtection for the batch's present mutations or documents, if they need one. guard may be
+// null.
+void protect_walls(proto::WriteBatch& batch, const WallGuard* guard);
+
 // For the mutations of a client's puts and deletes. Sets the request ID and the WallProtection. It removes
 // the effect of each mutation that is cancelled, or whose is_metadata_hidden is set from check_line_walls().
 void complete_batch(proto::WriteBatch& batch, std::string request_id, const WriteOrigin& origin);

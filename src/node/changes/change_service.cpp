@@ -121,6 +121,11 @@ Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
     response.set_metadata_error(checked_count.error().message);
     return response;
   }
+  if (!checked_count && checked_count.error().code == ErrorCode::kConflict &&
+      !request.definition().update().wall_filter().empty()) {
+    response.set_wall_error(checked_count.error().message);
+    return response;
+  }
   DRIFTLESS_RETURN_IF_ERROR(checked_count);
   if (*checked_count < unchecked.size()) {
     response.set_next_after_version(unchecked[*checked_count - 1]);

@@ -203,6 +203,19 @@ Progress store_queue(const ChangeQueue& queue, std::string_view change_id, proto
   return found;
 }
 
+// A step applies all running changes to its documents.
+WallFields collect_deleted_wall_fields(const ChangeQueue& queue) {
+  WallFields fields(std::in_place);
+  for (const RunningChange& change : queue.get_changes()) {
+    const WallFields& added = change.rule->get_wall_fields();
+    if (!added) {
+      return std::nullopt;
+    }
+    fields->insert(added->begin(), added->end());
+  }
+  return fields;
+}
+
 Result<ChangeEffects> start_change(const ChangeSource& source, ChangeCache& cache, proto::ShardState& state,
                                    const std::string& change_id, proto::FilterChangeStart& start) {
   const Result<proto::FilterChangeOutcome> earlier = find_change(source, state, change_id);
@@ -230,7 +243,7 @@ Result<ChangeEffects> start_change(const ChangeSource& source, ChangeCache& cach
   }
   // An update may confirm metadata without modifying it, which a retry of another change must not undo.
   state.set_last_version(state.last_version() + (start.definition().has_update() ? 1 : 0));
-  ChangeEffects effects;
+  ChangeEffects effects{.wall_fields = collect_deleted_wall_fields(*queue)};
   if (start.has_first_step()) {
     DRIFTLESS_RETURN_IF_ERROR(StepApplier(*queue, state, *start.mutable_first_step())
                                   .apply_step(source, cache, change_id, effects.changes));
@@ -258,7 +271,7 @@ Result<ChangeEffects> continue_change(const ChangeSource& source, ChangeCache& c
                                       proto::FilterChangeStep& step) {
   Result<ChangeQueue> queue = ChangeQueue::load(source, cache, state);
   DRIFTLESS_RETURN_IF_ERROR(queue);
-  ChangeEffects effects;
+  ChangeEffects effects{.wall_fields = collect_deleted_wall_fields(*queue)};
   const Result<bool> is_applied =
       StepApplier(*queue, state, step).apply_step(source, cache, change_id, effects.changes);
   DRIFTLESS_RETURN_IF_ERROR(is_applied);

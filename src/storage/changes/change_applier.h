@@ -4,6 +4,7 @@
 // of the source.
 #pragma once
 
+#include "access/wall_fields.h"
 #include "storage/changes/change_cache.h"
 
 namespace driftless {
@@ -14,6 +15,8 @@ struct ChangeEffects {
   std::optional<Error> rejection;
   // Each current record has a new version, ascending.
   std::vector<PassageChange> changes;
+  // Those whose values have to be recorded for the deleted passages.
+  WallFields wall_fields{std::in_place};
   // These three belong to the record's change_id.
   std::optional<proto::FilterChangeOutcome> outcome;
   const proto::FilterChangeDefinition* added_definition = nullptr;  // Points into the record.

@@ -63,6 +63,13 @@ Result<ChangeRulePointer> ChangeRule::parse(const proto::FilterChangeDefinition&
   }
   auto rule = std::make_shared<ChangeRule>();
   rule->filter_ = std::move(*filter);
+  Result<std::shared_ptr<const Filter>> wall_filter =
+      cache.parse_filter(definition.update().wall_filter(), AmbiguousMatches::kKept);
+  DRIFTLESS_RETURN_IF_ERROR(wall_filter);
+  rule->wall_filter_ = std::move(*wall_filter);
+  if (const auto& removal = definition.removal(); !removal.covers_all_fields()) {
+    rule->wall_fields_.emplace(removal.folded_field_names().begin(), removal.folded_field_names().end());
+  }
   rule->document_id_ = definition.document_id();
   rule->is_update_ = definition.has_update();
   rule->reports_ids_ = definition.reports_ids();
@@ -106,6 +113,13 @@ Status ChangeRule::check_match_is_decided(std::string_view id, std::string_view 
 
 Result<std::string> ChangeRule::update_metadata(std::string_view id, std::string_view metadata,
                                                 const MetadataCheck& check) const {
+  if (!wall_filter_->conditions.empty() && !wall_filter_->matches(extract_passage_attributes(id, metadata))) {
+    return make_error(
+        ErrorCode::kConflict,
+        "the update would take passage \"{}\" out of a wall: narrow the filter, or lift the wall "
+        "with --allow-wall-removal or the header Wall-Removal: allow",
+        id);
+  }
   json::object fields;
   for (const auto& [field, value] : parse_metadata(metadata)) {
     // An assigned field keeps its position, so that an update that changes no value yields the same text.

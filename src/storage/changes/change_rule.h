@@ -6,6 +6,7 @@
 #include <boost/json/object.hpp>
 #include <memory>
 
+#include "access/wall_fields.h"
 #include "proto/filter_change.pb.h"
 #include "query/filter.h"
 #include "schema/schema_state.h"
@@ -22,11 +23,13 @@ class ChangeRule {
   // Fails if a match rests on a value that the filter cannot decide, which was written after the survey.
   [[nodiscard]] Status check_match_is_decided(std::string_view id, std::string_view metadata) const;
   // Returns the new metadata of an update's match, in the form of Passage::metadata. Fails if that exceeds
-  // kMaxMetadataBytes, or does not pass check.
+  // kMaxMetadataBytes, or does not pass check, and with kConflict if it would lift a wall.
   [[nodiscard]] Result<std::string> update_metadata(std::string_view id, std::string_view metadata,
                                                     const MetadataCheck& check) const;
 
   const Filter& get_filter() const { return *filter_; }
+  // Those whose values a delete records.
+  const WallFields& get_wall_fields() const { return wall_fields_; }
   // See FilterChangeDefinition for these four.
   const std::string& get_document_id() const { return document_id_; }
   bool is_update() const { return is_update_; }
@@ -36,6 +39,8 @@ class ChangeRule {
  private:
   std::shared_ptr<const Filter> filter_;
   std::vector<const Condition*> guessing_conditions_;  // Those of filter_ that accept an undecided value.
+  std::shared_ptr<const Filter> wall_filter_;
+  WallFields wall_fields_;
   std::string document_id_;
   bool is_update_ = false;
   bool reports_ids_ = false;

@@ -6,6 +6,7 @@
 #include "common/passages/document_id.h"
 #include "query/filter.h"
 #include "schema/document_attributes.h"
+#include "storage/shard/deleted_wall_rows.h"
 #include "storage/shard/document_rows.h"
 #include "storage/shard/write_applier.h"
 
@@ -102,6 +103,12 @@ Result<proto::DocumentStateResponse> read_document_states(const Tables& tables, 
           return read_document_state(reader, id, row);
         });
     DRIFTLESS_RETURN_IF_ERROR(state);
+    if (state->index_bounds().empty()) {
+      Result<std::string> record =
+          read_deleted_wall_values(tables, shard, format_passage_id({id}), snapshot.get());
+      DRIFTLESS_RETURN_IF_ERROR(record);
+      state->set_deleted_wall_values(std::move(*record));
+    }
     size_bytes += state->ByteSizeLong();
     *response.add_documents() = std::move(*state);
   }

@@ -117,6 +117,7 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
   DRIFTLESS_RETURN_IF_ERROR(write.apply_write());
   block_row_.mutable_versions()->Assign(write.get_text_versions().begin(), write.get_text_versions().end());
   write_texts(payload);
+  write.get_deleted_wall_rows().write_rows(batch_);
   return PassageWriter(tables_, shard_, state_, batch_)
       .write_changes(applied_.changes, write.get_document_marks(), &pending_rows_);
 }
@@ -132,6 +133,13 @@ Status EntryApplier::apply_change_record(proto::FilterChangeRecord& record) {
   write_change_rows(shard_, record.change_id(), *effects, get_request_position(state_, applied_.position),
                     *this, batch_);
   applied_.changes = std::move(effects->changes);
+  if (!effects->wall_fields || !effects->wall_fields->empty()) {
+    DeletedWallRows rows(tables_, shard_, std::move(effects->wall_fields));
+    for (const auto& [previous, current, text] : applied_.changes) {
+      DRIFTLESS_RETURN_IF_ERROR(current ? Status() : rows.record_deletion(previous->id, previous->metadata));
+    }
+    rows.write_rows(batch_);
+  }
   write_changed_texts();
   return PassageWriter(tables_, shard_, state_, batch_).write_changes(applied_.changes);
 }

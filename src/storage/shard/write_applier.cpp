@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "access/deleted_wall_values.h"
 #include "common/passages/document_id.h"
 #include "replication/batch_passages.h"
 #include "replication/line_outcomes.h"
@@ -53,8 +54,17 @@ Status validate_documents(const proto::WriteBatch& write) {
   return {};
 }
 
+bool deletes_listed_passages(const proto::DocumentMutation& document, const proto::DocumentRow& row) {
+  const auto format_id = [&](uint32_t index) { return format_passage_id({document.id(), index}); };
+  return document.change_case() == proto::DocumentMutation::CHANGE_NOT_SET ||
+         std::ranges::equal(list_deleted_ids(document),
+                            list_passage_indexes(row, document.replacement().passages_size()), {}, {},
+                            format_id);
+}
+
 bool has_expected_state(const proto::DocumentMutation& document, const proto::DocumentRow& row) {
-  return (!document.has_expected_metadata_digest() ||
+  return (!document.requires_listed_deletions() || deletes_listed_passages(document, row)) &&
+         (!document.has_expected_metadata_digest() ||
           document.expected_metadata_digest() == compute_metadata_digest(row)) &&
          (!document.has_expected_text_hash() || document.expected_text_hash() == row.text_hash());
 }
@@ -241,11 +251,7 @@ Result<Version> WriteApplier::apply_mutation(int index) {
       wall_rules_.find_outcome(mutation, {current ? std::optional(current->metadata) : std::nullopt,
                                           *document, write_.restore_attempt_id() != 0});
   if (!wall_outcome) {
-    undecided_ids_.insert(mutation.id());
-    proto::MetadataRefusal& refusal = applied_.refusals.emplace_back();
-    refusal.set_index(index);
-    *refusal.mutable_unchecked_values() = std::move(wall_outcome.error());
-    return kUndecidedVersion;
+    return defer_mutation(index, std::move(wall_outcome.error()));
   }
   if (const std::optional<Version> skip_reason = find_skip_reason(mutation, *wall_outcome, current)) {
     return record_line(*skip_reason);
@@ -261,6 +267,16 @@ Result<Version> WriteApplier::apply_mutation(int index) {
   }
   if (mutation.is_delete() && !current) {
     return record_line(allocate_version());
+  }
+  if (tracks_deletions_ && mutation.is_delete()) {
+    DRIFTLESS_RETURN_IF_ERROR(deleted_wall_rows_.record_deletion(mutation.id(), current->metadata));
+  } else if (tracks_deletions_ && !current) {
+    const Result<std::optional<Version>> checked = check_creation(index);
+    DRIFTLESS_RETURN_IF_ERROR(checked);
+    if (const std::optional<Version>& refusal = *checked) {
+      return *refusal == kUndecidedVersion ? *refusal : record_line(*refusal);
+    }
+    DRIFTLESS_RETURN_IF_ERROR(deleted_wall_rows_.record_creation(mutation.id()));
   }
   last_changes_[mutation.id()] = applied_.changes.size();
   PassageChange& change = applied_.changes.emplace_back(PassageChange{.previous = std::move(*previous)});
@@ -323,6 +339,15 @@ Result<Version> WriteApplier::apply_document(proto::DocumentMutation& document, 
   if (!has_expected_state(document, *row)) {
     return kConditionFailedVersion;
   }
+  const std::string first_id = format_passage_id({document.id()});
+  if (tracks_deletions_ && document.has_replacement() && row->index_bounds().empty()) {
+    // The gateway refuses the line once it has read the record.
+    const Result<std::string> record = find_violated_record(first_id, document.replacement().metadata());
+    DRIFTLESS_RETURN_IF_ERROR(record);
+    if (!record->empty()) {
+      return kConditionFailedVersion;
+    }
+  }
   if (report_refusal()) {
     return kRefusedVersion;
   }
@@ -344,7 +369,55 @@ Result<Version> WriteApplier::apply_document(proto::DocumentMutation& document, 
             .previous = std::move(record);
         return true;
       }));
+  if (tracks_deletions_ && passage_count != 0) {
+    DRIFTLESS_RETURN_IF_ERROR(deleted_wall_rows_.record_creation(first_id));
+  } else if (tracks_deletions_) {
+    for (const PassageChange& change : std::span(applied_.changes).subspan(first_change)) {
+      DRIFTLESS_RETURN_IF_ERROR(deleted_wall_rows_.record_deletion(first_id, change.previous->metadata));
+    }
+  }
   return passage_count == 0 ? allocate_version() : state_.last_version();
+}
+
+Version WriteApplier::defer_mutation(int index, proto::StoredWallValues values) {
+  undecided_ids_.insert(write_.mutations(index).id());
+  proto::MetadataRefusal& refusal = applied_.refusals.emplace_back();
+  refusal.set_index(index);
+  *refusal.mutable_unchecked_values() = std::move(values);
+  return kUndecidedVersion;
+}
+
+Result<std::string> WriteApplier::find_violated_record(std::string_view passage_id,
+                                                       std::string_view metadata) {
+  return wall_rules_.allows_removal() || write_.restore_attempt_id() != 0
+             ? ""
+             : deleted_wall_rows_.find_violated_record(passage_id, metadata);
+}
+
+Result<std::optional<Version>> WriteApplier::check_creation(int index) {
+  const proto::Mutation& put = write_.mutations(index);
+  const Result<std::string> record = find_violated_record(put.id(), put.metadata());
+  DRIFTLESS_RETURN_IF_ERROR(record);
+  if (record->empty()) {
+    return std::nullopt;
+  }
+  const auto verdict =
+      std::ranges::find(put.wall_verdicts(), *record, &proto::WallVerdict::deleted_wall_values);
+  if (verdict != put.wall_verdicts().end()) {
+    return verdict->outcome() == proto::WallVerdict::ADMITTED ? std::nullopt
+                                                              : std::optional(kWallFieldOmittedVersion);
+  }
+  // The entry that deletes a passage still has its values, on which the gateway can test the walls.
+  if (const auto deletion = last_changes_.find(put.id()); deletion != last_changes_.end()) {
+    proto::StoredWallValues values;
+    values.set_replaced(
+        select_wall_values(applied_.changes[deletion->second].previous->metadata, wall_rules_.get_fields()));
+    if (add_deleted_wall_values("", wall_rules_.get_fields(), get_routing_key(put.id()), values.replaced()) ==
+        *record) {
+      return defer_mutation(index, std::move(values));
+    }
+  }
+  return kWallFieldOmittedVersion;
 }
 
 Version WriteApplier::allocate_version() {

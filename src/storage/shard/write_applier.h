@@ -8,6 +8,7 @@
 #include "replication/deduplication.h"
 #include "replication/write_condition.h"
 #include "storage/shard/decoded_entry.h"
+#include "storage/shard/deleted_wall_rows.h"
 #include "storage/shard/missing_documents.h"
 #include "storage/shard/passage_writer.h"
 
@@ -32,6 +33,7 @@ class WriteApplier {
   // For each element of list_batch_passages(), the version under which its text is stored, or zero.
   const std::vector<Version>& get_text_versions() const { return text_versions_; }
   const DocumentMarks& get_document_marks() const { return document_marks_; }
+  const DeletedWallRows& get_deleted_wall_rows() const { return deleted_wall_rows_; }
 
  private:
   bool is_duplicate() const;
@@ -48,6 +50,14 @@ class WriteApplier {
 
   // first_passage is the index of its first passage in list_batch_passages().
   [[nodiscard]] Result<Version> apply_document(proto::DocumentMutation& document, size_t first_passage);
+
+  // Asks the gateway for a verdict on values.
+  Version defer_mutation(int index, proto::StoredWallValues values);
+  // As in DeletedWallRows, but empty if the write may lift walls.
+  [[nodiscard]] Result<std::string> find_violated_record(std::string_view passage_id,
+                                                         std::string_view metadata);
+  // For the put of an absent passage. Returns nothing if it lifts no wall of a deleted one.
+  [[nodiscard]] Result<std::optional<Version>> check_creation(int index);
 
   Version allocate_version();
   // Moves the ID, text and metadata of put, which is that element of list_batch_passages(), into change.
@@ -70,6 +80,8 @@ class WriteApplier {
   absl::flat_hash_map<uint32_t, std::string> refusals_;  // By the index of the version.
   SkippedDocuments skipped_documents_;
   const ShardWallRules wall_rules_{write_};
+  const bool tracks_deletions_ = write_.wall_protection().tracks_deletions();
+  DeletedWallRows deleted_wall_rows_{tables_, shard_, wall_rules_.get_fields()};
   absl::flat_hash_map<std::string, std::vector<std::string>> document_metadata_;
   absl::flat_hash_set<std::string> undecided_ids_;
 };

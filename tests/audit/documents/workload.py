@@ -86,7 +86,7 @@ class Worker:
     def _send_write(self, method, path, body, **record):
         """Send a write until it has a result or is given up, always with the same Idempotency-Key."""
         generator = self._generator
-        headers = {"Idempotency-Key": record["tag"]}
+        headers = {"Idempotency-Key": record["tag"], "Wall-Removal": "allow"}
         start, outcome = time.monotonic(), "refused"
         is_change = record["operation"] in ("update", "delete_by_filter")
         statuses = []

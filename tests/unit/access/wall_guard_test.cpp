@@ -38,14 +38,14 @@ TEST_F(WallGuardTest, refuses_the_omission_of_a_denied_value) {
   EXPECT_TRUE(is_accepted(WallRemoval::kAllow, R"({"client":"acme"})", ""));
 }
 
-TEST_F(WallGuardTest, only_strict_refuses_a_named_value_that_lifts_a_wall) {
+TEST_F(WallGuardTest, refuses_a_named_value_that_lifts_a_wall) {
   for (const auto& [stored, written] :
        {std::pair(R"({"client":"acme"})", R"({"client":"other"})"),
         std::pair(R"({"client":"acme"})", R"({"client":null})"),
         std::pair(R"({"client":["acme","other"]})", R"({"client":["other"]})"),
         std::pair(R"({"office":"rome"})", R"({"office":"paris"})"), std::pair("", R"({"office":"paris"})")}) {
     EXPECT_FALSE(is_accepted(WallRemoval::kStrict, stored, written)) << stored << " to " << written;
-    EXPECT_TRUE(is_accepted(WallRemoval::kRefuse, stored, written)) << stored << " to " << written;
+    EXPECT_FALSE(is_accepted(WallRemoval::kRefuse, stored, written)) << stored << " to " << written;
   }
 }
 
@@ -84,7 +84,7 @@ TEST_F(WallGuardTest, a_new_wall_stops_only_the_requests_that_it_concerns) {
 TEST(WallGuardWithoutWallsTest, accepts_only_what_is_safe_under_any_wall) {
   WallGuard guard({}, WallRemoval::kRefuse);
   EXPECT_FALSE(guard.check_replacement("", R"({"a":1,"b":2})", R"({"a":1})"));
-  EXPECT_TRUE(guard.check_replacement("", R"({"a":1,"b":2})", R"({"a":1,"b":3})"));
+  EXPECT_TRUE(guard.check_replacement("", R"({"a":1,"b":2})", R"({"b":2,"a":1})"));
   EXPECT_FALSE(guard.check_file_fields(R"({"a":1})"));
   EXPECT_FALSE(WallGuard({}, WallRemoval::kStrict).check_replacement("", R"({"a":1})", R"({"a":2})"));
 }

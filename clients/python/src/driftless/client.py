@@ -85,8 +85,8 @@ class Client:
 
     ssl_context verifies https gateways; the default trusts the system's certificate authorities.
     date_order converts metadata such as 01/03/2024 to YYYY-MM-DD. It is "dmy", "mdy" or "ymd", or a list such as
-    "signed=dmy:1950,matter=keep". wall_removal says which writes may take a passage out of another key's wall:
-    none if "strict", all if "allow", and by default those that give the field another value.
+    "signed=dmy:1950,matter=keep". wall_removal says which writes may take a passage out of a wall: all if
+    "allow", and by default none. "strict" also refuses a put of another version of a loaded file.
     """
 
     def __init__(
