@@ -21,6 +21,13 @@ uint64_t compute_disk_reserve_bytes(uint64_t disk_size_bytes) {
   return std::min(disk_size_bytes / kReserveDivisor, kMaxReserveBytes);
 }
 
+uint64_t compute_memory_reserve_bytes(const proto::NodeResources& resources) {
+  constexpr uint64_t kMemoryReserveDivisor = 8;
+  constexpr uint64_t kMaxMemoryReserveBytes = uint64_t{1} << 30;
+  return std::min((resources.memory_used_bytes() + resources.memory_free_bytes()) / kMemoryReserveDivisor,
+                  kMaxMemoryReserveBytes);
+}
+
 bool is_disk_full(const proto::NodeResources& resources) {
   return resources.disk_free_bytes() < compute_disk_reserve_bytes(resources.disk_size_bytes());
 }
@@ -37,9 +44,7 @@ uint64_t get_upgrade_disk_shortage_bytes(const proto::NodeResources& resources) 
 }
 
 uint64_t get_upgrade_memory_shortage_bytes(const proto::NodeResources& resources) {
-  const uint64_t limit_bytes = resources.memory_used_bytes() + resources.memory_free_bytes();
-  return compute_shortage_bytes(std::min(2 * limit_bytes / kReserveDivisor, 2 * kMaxReserveBytes),
-                                resources.memory_free_bytes());
+  return compute_shortage_bytes(compute_memory_reserve_bytes(resources), resources.memory_free_bytes());
 }
 
 std::string format_byte_size(uint64_t size_bytes) {

@@ -11,7 +11,10 @@ namespace driftless {
 // Returns the free space that is kept for deletes, commands and restarts.
 uint64_t compute_disk_reserve_bytes(uint64_t disk_size_bytes);
 
-// True if less than the reserve is free. Unreported resources have no shortage.
+// Returns the free memory that is kept for requests and buffers.
+uint64_t compute_memory_reserve_bytes(const proto::NodeResources& resources);
+
+// True if less than the reserve of the disk is free. Unreported resources have no shortage.
 bool is_disk_full(const proto::NodeResources& resources);
 
 // True if a large change by filter should slow down, because RocksDB's backlog grows with the rate of writes.

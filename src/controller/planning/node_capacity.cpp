@@ -16,7 +16,7 @@ constexpr double kIndexMemoryFactor = 1.45;
 constexpr double kPeakMemoryFactor = 1.5;
 // What a model upgrade adds to the disk, relative to the vector files, and to that peak, relative to the
 // indexes.
-constexpr double kUpgradeDiskFactor = 1.15;
+constexpr double kUpgradeDiskFactor = 1.25;
 constexpr double kUpgradeMemoryFactor = 1.0;
 // The share of a node's files that stays free for RocksDB's compactions.
 constexpr double kDiskHeadroomShare = 1.0 / 32;
@@ -31,13 +31,16 @@ bool has_resources(const MemberState& state) {
 }
 
 Footprint compute_room(const proto::NodeResources& resources) {
-  const uint64_t reserve_bytes = compute_disk_reserve_bytes(resources.disk_size_bytes());
-  const int64_t peak_bytes =
-      scale_bytes(resources.vector_file_bytes(), kIndexMemoryFactor * kPeakMemoryFactor);
-  return {static_cast<int64_t>(resources.disk_free_bytes()) - static_cast<int64_t>(2 * reserve_bytes) -
+  const int64_t index_bytes = scale_bytes(resources.vector_file_bytes(), kIndexMemoryFactor);
+  // A node that is starting has yet to load its indexes.
+  const int64_t unloaded_bytes =
+      std::max<int64_t>(0, index_bytes - static_cast<int64_t>(resources.memory_used_bytes()));
+  return {static_cast<int64_t>(resources.disk_free_bytes()) -
+              static_cast<int64_t>(2 * compute_disk_reserve_bytes(resources.disk_size_bytes())) -
               scale_bytes(resources.replica_file_bytes(), kDiskHeadroomShare),
           static_cast<int64_t>(resources.memory_free_bytes()) -
-              std::max<int64_t>(0, peak_bytes - static_cast<int64_t>(resources.memory_used_bytes()))};
+              static_cast<int64_t>(compute_memory_reserve_bytes(resources)) - unloaded_bytes -
+              scale_bytes(index_bytes, kPeakMemoryFactor - 1)};
 }
 
 // Returns the most that the node's replica has yet to take.

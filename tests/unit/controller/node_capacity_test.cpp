@@ -100,9 +100,9 @@ TEST_F(NodeCapacityTest, rebuild_waits_for_memory) {
 TEST_F(NodeCapacityTest, refuses_drain_and_upgrade_that_do_not_fit) {
   resize_nodes({.disk_gib = 22});
   EXPECT_THAT(cluster_.run_command(plan_drain, "node-0", true), HasSubstr("lack 10.7 GiB of disk space"));
-  EXPECT_THAT(start_upgrade(), HasSubstr("node-0 and 3 more lack up to 2.8 GiB of disk space"));
-  resize_nodes({.memory_gib = 12});
-  EXPECT_THAT(start_upgrade(), HasSubstr("GiB of memory"));
+  EXPECT_THAT(start_upgrade(), HasSubstr("node-0 and 3 more lack up to 3.2 GiB of disk space"));
+  resize_nodes({.memory_gib = 17});
+  EXPECT_THAT(start_upgrade(), HasSubstr("551 MiB of memory"));
   resize_nodes({});
   EXPECT_EQ(start_upgrade(), "");
 }
