@@ -35,7 +35,8 @@ struct ShardIndexOptions {
   std::function<size_t()> read_free_memory_bytes = read_available_memory_bytes;
   // A maintenance step continues a job for this long, and layouts are planned at most this often.
   Duration maintenance_quantum{};
-  // While rows arrive in bulk and nobody searches, a layout would be obsolete before it is used.
+  // While rows arrive in bulk and nobody searches, a layout would be obsolete before it is used. Compaction
+  // waits for bulk writes even beside searches.
   bool defers_layouts_during_load = true;
   InstructionSet instruction_set = get_supported_instruction_sets().back();
   CellLayoutOptions cells;

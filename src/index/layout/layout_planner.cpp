@@ -72,7 +72,8 @@ void LayoutPlanner::update_plan(const WriteActivity& activity, TimePoint now) {
       deletion_count += view.deletion_count;
     }
   }
-  is_compaction_postponed_ = budget_.has_bulk_writes && deletion_count < budget_.live_count;
+  is_compaction_postponed_ =
+      options_.defers_layouts_during_load && budget_.has_bulk_writes && deletion_count < budget_.live_count;
   const bool is_bulk = budget_.has_bulk_writes || is_compacting;
   for (InstalledLayout& installed : layouts_) {
     installed.needs_rebuild = needs_rebuild(installed, is_bulk || activity.is_loading);
@@ -85,8 +86,10 @@ void LayoutPlanner::update_plan(const WriteActivity& activity, TimePoint now) {
 void LayoutPlanner::update_budget(const WriteActivity& activity, TimePoint now) {
   budget_ = {.has_bulk_writes = activity.rows_per_second >= options_.cells.min_bulk_rows_per_second,
              .min_piece_count = static_cast<double>(options_.cells.partition_tile_count * kTileRowCount)};
+  double total_missing_count = 0;
   for (const auto& [id, member] : members_) {
     const auto missing_count = static_cast<double>(member.missing_row_count);
+    total_missing_count += missing_count;
     budget_.live_count += missing_count + driftless::estimate_live_rows(member.rows.segments, 0);
     budget_.held_count += missing_count + static_cast<double>(member.count_unflushed_rows());
   }
@@ -107,7 +110,8 @@ void LayoutPlanner::update_budget(const WriteActivity& activity, TimePoint now) 
     free_memory_bytes_ = options_.read_free_memory_bytes();
   }
   build_bytes_per_row_ = kBuildMemoryFactor * measured_bytes / measured_row_count;
-  budget_.free_count = static_cast<double>(free_memory_bytes_) / build_bytes_per_row_;
+  // Restores keep putting rows while a build runs.
+  budget_.free_count = static_cast<double>(free_memory_bytes_) / build_bytes_per_row_ - total_missing_count;
 }
 
 bool LayoutPlanner::has_large_merge() const {
