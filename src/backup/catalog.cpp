@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <ranges>
+#include <set>
 
 #include "backup/packs/pack_reader.h"
 #include "backup/store/stored_message.h"
@@ -33,35 +34,11 @@ tl::unexpected<Error> make_unknown_backup_error(std::string_view backup_id) {
                     make_printable(abbreviate_text(backup_id, 80)));
 }
 
-Result<proto::BackupStart> read_start(ObjectStore& store, const std::string& backup_id) {
-  if (!is_backup_id(backup_id)) {
-    return make_unknown_backup_error(backup_id);
-  }
-  auto start = read_stored_message<proto::BackupStart>(store, kStartPrefix + backup_id);
-  return !start && start.error().code == ErrorCode::kNotFound ? make_unknown_backup_error(backup_id)
-                                                              : std::move(start);
-}
-
-// Does not check that the backup still has its start object.
-Result<BackupEntry> read_entry(ObjectStore& store, const std::string& backup_id) {
-  auto manifest = read_stored_message<proto::BackupManifestObject>(store, kManifestPrefix + backup_id);
-  if (manifest) {
-    return BackupEntry{backup_id, manifest->is_aborted() ? BackupStage::kAborted : BackupStage::kComplete,
-                       std::move(*manifest)};
-  }
-  if (const ErrorCode code = manifest.error().code;
-      code == ErrorCode::kNotFound || code == ErrorCode::kCorruption) {
-    return BackupEntry{backup_id,
-                       code == ErrorCode::kNotFound ? BackupStage::kUnfinished : BackupStage::kDamaged};
-  }
-  return tl::unexpected(manifest.error());
-}
-
 // A prune deletes the start object first, and a late writer may store a manifest afterwards. A manifest
 // therefore counts only if the start object exists after it was read.
 Result<BackupEntry> read_live_entry(ObjectStore& store, const std::string& backup_id) {
   Result<BackupEntry> entry =
-      is_backup_id(backup_id) ? read_entry(store, backup_id) : make_unknown_backup_error(backup_id);
+      is_backup_id(backup_id) ? read_backup_entry(store, backup_id) : make_unknown_backup_error(backup_id);
   DRIFTLESS_RETURN_IF_ERROR(entry);
   const Result<std::vector<std::string>> names = store.list_objects(kStartPrefix + backup_id);
   DRIFTLESS_RETURN_IF_ERROR(names);
@@ -135,13 +112,66 @@ Result<std::vector<std::string>> list_backup_ids(ObjectStore& store) {
   });
 }
 
+Result<proto::BackupStart> read_backup_start(ObjectStore& store, const std::string& backup_id) {
+  if (!is_backup_id(backup_id)) {
+    return make_unknown_backup_error(backup_id);
+  }
+  auto start = read_stored_message<proto::BackupStart>(store, kStartPrefix + backup_id);
+  return !start && start.error().code == ErrorCode::kNotFound ? make_unknown_backup_error(backup_id)
+                                                              : std::move(start);
+}
+
+Result<BackupEntry> read_backup_entry(ObjectStore& store, const std::string& backup_id) {
+  auto manifest = read_stored_message<proto::BackupManifestObject>(store, kManifestPrefix + backup_id);
+  if (manifest) {
+    return BackupEntry{backup_id, manifest->is_aborted() ? BackupStage::kAborted : BackupStage::kComplete,
+                       std::move(*manifest)};
+  }
+  if (const ErrorCode code = manifest.error().code;
+      code == ErrorCode::kNotFound || code == ErrorCode::kCorruption) {
+    return BackupEntry{backup_id,
+                       code == ErrorCode::kNotFound ? BackupStage::kUnfinished : BackupStage::kDamaged};
+  }
+  return tl::unexpected(manifest.error());
+}
+
+uint32_t get_backup_sequence_number(std::string_view backup_id) {
+  return parse_leading_number(backup_id);
+}
+
+Result<std::vector<std::string>> list_unstarted_ids(ObjectStore& store,
+                                                    std::initializer_list<const char*> prefixes) {
+  // An object is written after its backup's start object, so the objects are listed first.
+  std::set<std::string> owners;
+  for (const char* prefix : prefixes) {
+    const Result<std::vector<std::string>> names = store.list_objects(prefix);
+    DRIFTLESS_RETURN_IF_ERROR(names);
+    for (const std::string& name : *names) {
+      if (std::optional<std::string> owner = parse_object_owner(name)) {
+        owners.insert(std::move(*owner));
+      }
+    }
+  }
+  const Result<std::vector<std::string>> ids = list_backup_ids(store);
+  DRIFTLESS_RETURN_IF_ERROR(ids);
+  if (!owners.empty() && (ids->empty() || *owners.rbegin() > ids->back())) {
+    return make_error(
+        ErrorCode::kConflict,
+        "the repository has objects of the backup {0}, but lacks {1}{0}, as an incomplete copy does",
+        *owners.rbegin(), kStartPrefix);
+  }
+  std::vector<std::string> unstarted_ids;
+  std::ranges::set_difference(owners, *ids, std::back_inserter(unstarted_ids));
+  return unstarted_ids;
+}
+
 Result<std::vector<BackupEntry>> list_backups(ObjectStore& store) {
   const Result<std::vector<std::string>> ids = list_backup_ids(store);
   DRIFTLESS_RETURN_IF_ERROR(ids);
   std::vector<BackupEntry> entries;
   for (const std::string& id : *ids) {
     DRIFTLESS_RETURN_IF_ERROR(
-        read_entry(store, id).map([&](BackupEntry entry) { entries.push_back(std::move(entry)); }));
+        read_backup_entry(store, id).map([&](BackupEntry entry) { entries.push_back(std::move(entry)); }));
   }
   // See read_live_entry.
   return list_backup_ids(store).map([&](const std::vector<std::string>& later_ids) {
@@ -170,6 +200,12 @@ Result<std::string> read_backup_model(ObjectStore& store, const proto::BackupMan
   return bytes;
 }
 
+Result<BackupEntry> find_base_backup(ObjectStore& store, const std::string& cluster_id) {
+  return find_latest_backup(store, [&](const BackupEntry& other) {
+    return other.stage == BackupStage::kComplete && other.manifest.cluster_id() == cluster_id;
+  });
+}
+
 Result<std::string> begin_backup(ObjectStore& store, const proto::BackupStart& start) {
   const Result<std::vector<std::string>> ids = list_backup_ids(store);
   DRIFTLESS_RETURN_IF_ERROR(ids);
@@ -181,7 +217,7 @@ Result<std::string> begin_backup(ObjectStore& store, const proto::BackupStart& s
 }
 
 Result<BackupProgress> read_backup_progress(ObjectStore& store, const std::string& backup_id) {
-  Result<proto::BackupStart> start = read_start(store, backup_id);
+  Result<proto::BackupStart> start = read_backup_start(store, backup_id);
   DRIFTLESS_RETURN_IF_ERROR(start);
   BackupProgress progress{.start = std::move(*start)};
   Result<BackupEntry> entry = read_live_entry(store, backup_id);
@@ -194,12 +230,13 @@ Result<BackupProgress> read_backup_progress(ObjectStore& store, const std::strin
   }
   // The base was complete while this backup was unfinished, so no prune deletes its data before this one
   // ends.
-  Result<BackupEntry> base = find_latest_backup(store, [&](const BackupEntry& other) {
-    return other.stage == BackupStage::kComplete &&
-           other.manifest.cluster_id() == progress.start.cluster_id();
-  });
-  DRIFTLESS_RETURN_IF_ERROR(base);
-  if (!progress.start.is_full()) {
+  Result<BackupEntry> base = progress.start.has_base_id()
+                                 ? read_live_entry(store, progress.start.base_id())
+                                 : find_base_backup(store, progress.start.cluster_id());
+  if (!base && base.error().code != ErrorCode::kNotFound) {
+    return tl::unexpected(base.error());
+  }
+  if (base && !progress.start.is_full()) {
     progress.base = std::move(base->manifest);
   }
   const std::string prefix = kIndexPrefix + backup_id + '-';
@@ -241,8 +278,10 @@ Result<proto::BackupManifestObject> commit_backup(ObjectStore& store, const std:
     });
   });
   if (!status) {
-    DRIFTLESS_RETURN_IF_ERROR(read_start(store, backup_id));
-    return tl::unexpected(status.error());
+    const Result<BackupEntry> entry = read_live_entry(store, backup_id);
+    DRIFTLESS_RETURN_IF_ERROR(entry);
+    return entry->stage == BackupStage::kAborted ? make_unknown_backup_error(backup_id)
+                                                 : tl::unexpected(status.error());
   }
   for (const proto::BackupTotals& totals : shard_totals) {
     add_totals(*manifest.mutable_totals(), totals.passage_count(), totals.size_bytes(),

@@ -34,13 +34,24 @@ std::string generate_data_name(std::string_view backup_id);
 // Ascending.
 [[nodiscard]] Result<std::vector<std::string>> list_backup_ids(ObjectStore& store);
 [[nodiscard]] Result<std::vector<BackupEntry>> list_backups(ObjectStore& store);
+// Reads only the manifest, so the backup may have no start object.
+[[nodiscard]] Result<BackupEntry> read_backup_entry(ObjectStore& store, const std::string& backup_id);
+// Returns the backups that have an object below one of the prefixes, but no start object, in ascending order.
+// Fails with kConflict if one of them follows all start objects, which no prune leaves behind.
+[[nodiscard]] Result<std::vector<std::string>> list_unstarted_ids(
+    ObjectStore& store, std::initializer_list<const char*> prefixes);
 // Returns that backup, or the latest complete one if backup_id is empty. Fails unless it is complete.
 [[nodiscard]] Result<BackupEntry> find_complete_backup(ObjectStore& store, const std::string& backup_id);
 [[nodiscard]] Result<std::string> read_backup_model(ObjectStore& store,
                                                     const proto::BackupManifestObject& manifest);
 
+// Returns the cluster's latest complete backup, or an entry without an ID.
+[[nodiscard]] Result<BackupEntry> find_base_backup(ObjectStore& store, const std::string& cluster_id);
 // Returns the ID of a new, unfinished backup.
 [[nodiscard]] Result<std::string> begin_backup(ObjectStore& store, const proto::BackupStart& start);
+// Fails with kNotFound for an unknown backup.
+[[nodiscard]] Result<proto::BackupStart> read_backup_start(ObjectStore& store, const std::string& backup_id);
+uint32_t get_backup_sequence_number(std::string_view backup_id);
 
 struct BackupProgress {
   proto::BackupStart start;

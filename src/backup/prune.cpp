@@ -19,21 +19,97 @@ class Prune {
       : store_(store), should_stop_(should_stop) {}
 
   Result<PruneResult> run(const RetentionPolicy& policy) {
+    const Result<Names> unstarted_ids =
+        list_unstarted_ids(store_, {kDataPrefix, kIndexPrefix, kManifestPrefix});
+    DRIFTLESS_RETURN_IF_ERROR(unstarted_ids);
     const Result<std::vector<BackupEntry>> entries = list_backups(store_);
     DRIFTLESS_RETURN_IF_ERROR(entries);
-    for (const BackupEntry* entry : select_expired_backups(*entries, policy)) {
-      DRIFTLESS_RETURN_IF_ERROR(remove_backup(*entry));
+    DRIFTLESS_RETURN_IF_ERROR(select_retained_ids(*unstarted_ids, *entries, policy));
+    const std::vector<const BackupEntry*> expired = select_expired_backups(*entries, policy);
+    DRIFTLESS_RETURN_IF_ERROR(check_kept_backups(*entries, expired));
+    if (!result_.blocking_id.empty()) {
+      return std::move(result_);
     }
-    // The indexes come first, because they hold the keys of deleted passages.
-    for (const char* prefix : {kIndexPrefix, kManifestPrefix, kStartPrefix}) {
-      DRIFTLESS_RETURN_IF_ERROR(delete_objects_of_removed_backups(prefix));
+    // An unfinished backup needs a new object, so the others make room on a full disk first.
+    for (const bool is_unfinished : {false, true}) {
+      const size_t removed_count = result_.removed_ids.size();
+      for (const BackupEntry* entry : expired) {
+        if ((entry->stage == BackupStage::kUnfinished) == is_unfinished) {
+          DRIFTLESS_RETURN_IF_ERROR(remove_backup(*entry, /*is_latest=*/entry == &entries->back()));
+        }
+      }
+      if (!is_unfinished || result_.removed_ids.size() != removed_count) {
+        DRIFTLESS_RETURN_IF_ERROR(delete_objects_of_removed_backups());
+      }
     }
     DRIFTLESS_RETURN_IF_ERROR(delete_unreferenced_data());
+    std::ranges::sort(result_.removed_ids);
     return std::move(result_);
   }
 
  private:
-  Status remove_backup(const BackupEntry& entry) {
+  // A missing start object does not prove a removal, so the policy also decides about a manifest without one.
+  Status select_retained_ids(const Names& unstarted_ids, std::vector<BackupEntry> entries,
+                             const RetentionPolicy& policy) {
+    for (const std::string& id : unstarted_ids) {
+      Result<BackupEntry> entry = read_backup_entry(store_, id);
+      DRIFTLESS_RETURN_IF_ERROR(entry);
+      if (entry->stage != BackupStage::kUnfinished) {
+        retained_ids_.insert(id);
+        entries.push_back(std::move(*entry));
+      }
+    }
+    std::ranges::sort(entries, {}, &BackupEntry::id);
+    for (const BackupEntry* entry : select_expired_backups(entries, policy)) {
+      retained_ids_.erase(entry->id);
+    }
+    return {};
+  }
+
+  // Sets blocking_id if another prune has removed one of them.
+  Status check_kept_backups(std::span<const BackupEntry> entries,
+                            std::span<const BackupEntry* const> expired) {
+    bool is_latest = true;
+    for (auto entry = entries.rbegin(); !expired.empty() && entry != entries.rend(); ++entry) {
+      if (entry->stage != BackupStage::kComplete || std::ranges::binary_search(expired, &*entry)) {
+        continue;
+      }
+      const Status status = check_backup_objects(entry->manifest, std::exchange(is_latest, false));
+      if (status) {
+        continue;
+      }
+      const Result<Names> ids = list_backup_ids(store_);
+      DRIFTLESS_RETURN_IF_ERROR(ids);
+      if (!std::ranges::binary_search(*ids, entry->id)) {
+        result_.blocking_id = entry->id;
+        return {};
+      }
+      return make_error(
+          status.error().code == ErrorCode::kCorruption ? ErrorCode::kConflict : status.error().code,
+          "no backup is removed, because the backup {}, which would stay, cannot be read: {}. Take a new "
+          "backup, "
+          "and then keep only backups after that one",
+          entry->id, status.error().message);
+    }
+    return {};
+  }
+
+  // Reads the indexes, and with reads_data also the model and the directories of the packs.
+  Status check_backup_objects(const proto::BackupManifestObject& manifest, bool reads_data) {
+    if (reads_data) {
+      DRIFTLESS_RETURN_IF_ERROR(read_backup_model(store_, manifest));
+    }
+    return store_.run_tasks(manifest.shards_size(), [&](size_t position) -> Status {
+      const auto index = read_shard_index(store_, manifest.shards(static_cast<int>(position)).index_name());
+      DRIFTLESS_RETURN_IF_ERROR(index);
+      for (int pack = 0; reads_data && pack < index->packs_size(); ++pack) {
+        DRIFTLESS_RETURN_IF_ERROR(open_pack(store_, index->packs(pack)));
+      }
+      return {};
+    });
+  }
+
+  Status remove_backup(const BackupEntry& entry, bool is_latest) {
     if (entry.stage == BackupStage::kUnfinished) {
       proto::BackupManifestObject abortion;
       abortion.set_is_aborted(true);
@@ -44,38 +120,75 @@ class Prune {
       }
       DRIFTLESS_RETURN_IF_ERROR(decided);
     }
-    result_.removed_ids.push_back(entry.id);
+    if (!is_latest || entry.stage == BackupStage::kUnfinished) {
+      result_.removed_ids.push_back(entry.id);
+    }
+    // The latest start object stays, as list_unstarted_ids requires.
+    if (is_latest) {
+      aborted_latest_id_ = entry.id;
+      return {};
+    }
     return store_.delete_object(kStartPrefix + entry.id);
   }
 
-  // An object is written after its backup's start object, so the objects are listed first.
-  Status delete_objects_of_removed_backups(const char* prefix) {
-    Result<Names> names = store_.list_objects(prefix);
-    DRIFTLESS_RETURN_IF_ERROR(names);
-    const Result<Names> ids = list_backup_ids(store_);
-    DRIFTLESS_RETURN_IF_ERROR(ids);
-    return delete_objects(*names, [&](const std::string& name, const std::string& owner) {
+  Status delete_objects_of_removed_backups() {
+    // The indexes come first, because they hold the keys of deleted passages.
+    for (const std::string_view prefix : {kIndexPrefix, kManifestPrefix, kStartPrefix}) {
+      // An object is written after its backup's start object, so the objects are listed first.
+      const Result<Names> names = store_.list_objects(std::string(prefix));
+      DRIFTLESS_RETURN_IF_ERROR(names);
+      const Result<Names> ids = list_backup_ids(store_);
+      DRIFTLESS_RETURN_IF_ERROR(ids);
       // The temporary file of a start object precedes that object.
-      const bool may_be_starting = name.starts_with(kStartPrefix) && (ids->empty() || owner > ids->back());
-      return !may_be_starting && !std::ranges::binary_search(*ids, owner);
-    });
+      DRIFTLESS_RETURN_IF_ERROR(delete_objects(*names, [&](const std::string&, const std::string& owner) {
+        return (prefix == kIndexPrefix && owner == aborted_latest_id_) ||
+               (!ids->empty() && owner < ids->back() && !std::ranges::binary_search(*ids, owner) &&
+                !retained_ids_.contains(owner));
+      }));
+    }
+    return {};
+  }
+
+  // Whether an unfinished backup can refer only to its own data, and to that of a complete one among entries.
+  Result<bool> has_known_base(const std::string& backup_id, const std::vector<BackupEntry>& entries) {
+    const Result<proto::BackupStart> start = read_backup_start(store_, backup_id);
+    if (!start) {
+      const ErrorCode code = start.error().code;
+      return code == ErrorCode::kNotFound || code == ErrorCode::kCorruption ? Result<bool>(false)
+                                                                            : tl::unexpected(start.error());
+    }
+    const auto base = std::ranges::find(entries, start->base_id(), &BackupEntry::id);
+    return start->has_base_id() &&
+           (start->base_id().empty() || (base != entries.end() && base->stage == BackupStage::kComplete));
   }
 
   // A backup that begins later reuses only what the present backups refer to.
   Status delete_unreferenced_data() {
+    if (!retained_ids_.empty()) {
+      result_.blocking_id = *retained_ids_.rbegin();
+      return {};
+    }
     const Result<Names> names = store_.list_objects(kDataPrefix);
     DRIFTLESS_RETURN_IF_ERROR(names);
     const Result<std::vector<BackupEntry>> entries = list_backups(store_);
     DRIFTLESS_RETURN_IF_ERROR(entries);
     std::set<std::string> referenced_names;
+    std::set<std::string> unfinished_ids;
     Status status;
     Names ids;
     for (const BackupEntry& entry : *entries) {
-      if (entry.stage != BackupStage::kComplete) {
+      const Result<bool> has_known_references = entry.stage == BackupStage::kUnfinished
+                                                    ? has_known_base(entry.id, *entries)
+                                                    : entry.stage != BackupStage::kDamaged;
+      DRIFTLESS_RETURN_IF_ERROR(has_known_references);
+      if (!*has_known_references) {
         result_.blocking_id = entry.id;
         return {};
       }
       ids.push_back(entry.id);
+      if (entry.stage == BackupStage::kUnfinished) {
+        unfinished_ids.insert(entry.id);
+      }
       status = status.and_then([&] { return add_references(entry.manifest, referenced_names); });
     }
     // Another prune may have removed a backup whose successor began after the first listing.
@@ -88,8 +201,9 @@ class Prune {
       return {};
     }
     DRIFTLESS_RETURN_IF_ERROR(status);
-    return delete_objects(*names, [&](const std::string& name, const std::string& /*owner*/) {
-      return !referenced_names.contains(name);
+    return delete_objects(*names, [&](const std::string& name, const std::string& owner) {
+      return !ids.empty() && owner <= ids.back() && !referenced_names.contains(name) &&
+             !unfinished_ids.contains(owner);
     });
   }
 
@@ -127,6 +241,8 @@ class Prune {
   ObjectStore& store_;
   const std::function<bool()>& should_stop_;
   PruneResult result_;
+  std::set<std::string> retained_ids_;  // Backups without a start object that the policy keeps.
+  std::string aborted_latest_id_;
 };
 
 }  // namespace
@@ -155,7 +271,8 @@ std::vector<const BackupEntry*> select_expired_backups(std::span<const BackupEnt
          entry->manifest.start_time_s() >= policy.keep_since_time_s)) {
       ++kept_count;
       damaged.clear();
-    } else if (kept_count != 0 || entry->stage == BackupStage::kAborted) {
+    } else if (kept_count != 0 || entry->stage == BackupStage::kAborted ||
+               (entry->stage == BackupStage::kUnfinished && policy.aborts_unfinished_backups)) {
       (entry->stage == BackupStage::kDamaged ? damaged : expired).push_back(&*entry);
     }
   }

@@ -12,6 +12,8 @@ namespace driftless {
 struct RetentionPolicy {
   uint32_t keep_last_count = 1;
   int64_t keep_since_time_s = std::numeric_limits<int64_t>::max();  // Compared with the start of a backup.
+  // Also for those that follow all complete ones, and may still be running.
+  bool aborts_unfinished_backups = false;
 };
 
 // Fails unless one of the counts is set.
@@ -24,7 +26,7 @@ struct PruneResult {
   uint64_t deleted_object_count = 0;
   // False if should_stop has ended it early. Another call continues.
   bool is_finished = true;
-  // A backup that is unfinished or damaged, or has changed meanwhile. While there is one, the packs of
+  // A backup whose references are unknown, or that has changed meanwhile. While there is one, the packs of
   // removed backups stay, but their keys are deleted.
   std::string blocking_id;
 };
@@ -34,7 +36,8 @@ struct PruneResult {
 std::vector<const BackupEntry*> select_expired_backups(std::span<const BackupEntry> entries,
                                                        const RetentionPolicy& policy);
 
-// should_stop is asked after each batch of deletions.
+// should_stop is asked after each batch of deletions. Fails with kConflict, and deletes nothing, if the
+// repository lacks its latest start object, or an object of a backup that would replace the removed ones.
 [[nodiscard]] Result<PruneResult> prune_repository(ObjectStore& store, const RetentionPolicy& policy,
                                                    const std::function<bool()>& should_stop);
 

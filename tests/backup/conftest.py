@@ -8,6 +8,19 @@ from support.repositories import DirectoryRepository, run_s3_server
 
 sys.path.insert(0, str(REPOSITORY / "clients/python/src"))
 
+SINGLE_NODE_OPTIONS = {"shards": 1, "replicas": 1, "nodes": 1, "gateways": 1, "controllers": 1}
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_module_cluster):
+    return start_module_cluster(**SINGLE_NODE_OPTIONS)
+
+
+@pytest.fixture
+def start_small_cluster(start_cluster):
+    """Like start_cluster, with one shard and one process of each role by default."""
+    return lambda **options: start_cluster(**SINGLE_NODE_OPTIONS | options)
+
 
 @pytest.fixture(scope="session")
 def s3_server(tmp_path_factory):

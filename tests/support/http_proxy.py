@@ -40,7 +40,7 @@ def run_http_proxy(select_url, should_lose_reply=lambda _: False, rewrite_body=l
             self.end_headers()
             self.wfile.write(content)
 
-    for method in ("GET", "POST", "DELETE"):
+    for method in ("GET", "POST", "PUT", "DELETE"):
         setattr(RequestHandler, f"do_{method}", RequestHandler.forward_request)
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler) as server:

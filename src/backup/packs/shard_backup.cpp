@@ -2,12 +2,18 @@
 
 #include <algorithm>
 
+#include "backup/catalog.h"
 #include "backup/packs/key_tree.h"
 #include "backup/packs/pack_reader.h"
 #include "common/hash.h"
 
 namespace driftless {
 namespace {
+
+// A backup reads all reused packs of a shard up to this size. Of a larger one, it reads another share each
+// time.
+constexpr uint64_t kMaxFullyCheckedBytes = uint64_t{32} << 20;
+constexpr uint32_t kCheckedShareCount = 8;
 
 // A pack is replaced once 25 to 50% of its bytes remain in use. The limit varies, so that the packs of a full
 // backup are not all replaced by the same later one.
@@ -27,7 +33,10 @@ Status ignore_corruption(const Error& error) {
 
 ShardBackup::ShardBackup(ObjectStore& store, const std::string& backup_id, SpaceId space,
                          TextReader read_texts)
-    : store_(store), space_(space), writer_(store, backup_id, space, std::move(read_texts), index_) {}
+    : store_(store),
+      space_(space),
+      sequence_number_(get_backup_sequence_number(backup_id)),
+      writer_(store, backup_id, space, std::move(read_texts), index_) {}
 
 Status ShardBackup::load_base(const std::string& index_name) {
   const Result<proto::BackupShardIndex> base = read_shard_index(store_, index_name);
@@ -35,13 +44,15 @@ Status ShardBackup::load_base(const std::string& index_name) {
     return ignore_corruption(base.error());
   }
   for (const proto::PackReference& reference : base->packs()) {
-    DRIFTLESS_RETURN_IF_ERROR(load_base_pack(reference));
+    const bool checks_blocks = base->totals().size_bytes() <= kMaxFullyCheckedBytes ||
+                               (hash_bytes(reference.name()) + sequence_number_) % kCheckedShareCount == 0;
+    DRIFTLESS_RETURN_IF_ERROR(load_base_pack(reference, checks_blocks));
   }
   std::ranges::sort(base_blocks_, std::greater(), &BaseBlock::first_anchor);
   return {};
 }
 
-Status ShardBackup::load_base_pack(const proto::PackReference& reference) {
+Status ShardBackup::load_base_pack(const proto::PackReference& reference, bool checks_blocks) {
   Result<OpenedPack> pack = open_pack(store_, reference);
   if (!pack) {
     return ignore_corruption(pack.error());
@@ -49,6 +60,13 @@ Status ShardBackup::load_base_pack(const proto::PackReference& reference) {
   const proto::BackupPackDirectory& directory = pack->directory;
   if (SpaceId{directory.space()} != space_ || is_pack_sparse(reference, *pack)) {
     return {};
+  }
+  if (checks_blocks) {
+    const Status status =
+        visit_pack_blocks(store_, reference, [](proto::BackupBlock&, SpaceId) { return Status(); });
+    if (!status) {
+      return ignore_corruption(status.error());
+    }
   }
   Version last_anchor = 0;
   for (int index = 0; index < directory.block_sizes_size(); ++index) {

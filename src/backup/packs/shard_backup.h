@@ -15,7 +15,7 @@ class ShardBackup {
   // space is the one whose digests the backup stores.
   ShardBackup(ObjectStore& store, const std::string& backup_id, SpaceId space, TextReader read_texts);
 
-  // Call it first, or not at all. What is missing or damaged in the earlier backup is uploaded again.
+  // Call it first, or not at all. What it finds missing or damaged in the earlier backup is uploaded again.
   [[nodiscard]] Status load_base(const std::string& index_name);
   // Call it for all documents of one state of the shard, by ascending anchor.
   [[nodiscard]] Status add_document(BackupDocument document);
@@ -36,12 +36,13 @@ class ShardBackup {
     uint32_t block_index = 0;
   };
 
-  [[nodiscard]] Status load_base_pack(const proto::PackReference& reference);
+  [[nodiscard]] Status load_base_pack(const proto::PackReference& reference, bool checks_blocks);
   // Keeps or replaces each remaining base block that ends before anchor.
   [[nodiscard]] Status resolve_blocks_before(Version anchor);
 
   ObjectStore& store_;
   const SpaceId space_;
+  const uint32_t sequence_number_;
   proto::BackupShardIndex index_;
   BackupPackWriter writer_;
   std::vector<BasePack> base_packs_;

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <chrono>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -47,6 +48,10 @@ inline bool is_s3_url(std::string_view url) {
 [[nodiscard]] Status check_object_name(std::string_view name);
 
 std::unique_ptr<ObjectStore> create_directory_store(const std::string& path);
+// Fails a create_object or read_object of store with kUnavailable after timeout, and all later ones of this
+// process for url at once, until that call has returned.
+std::unique_ptr<ObjectStore> create_timeout_store(std::unique_ptr<ObjectStore> store, std::string url,
+                                                  std::chrono::seconds timeout);
 // A stop request ends the running calls.
 [[nodiscard]] Result<std::unique_ptr<ObjectStore>> create_s3_store(const proto::RepositoryLocation& location,
                                                                    std::stop_token stop);

@@ -14,6 +14,7 @@ namespace fs = std::filesystem;
 constexpr const char* kMarkerName = "driftless-repository.json";
 constexpr int kRepositoryFormatVersion = 1;
 constexpr size_t kTokenBytes = 16;
+constexpr std::chrono::seconds kDirectoryTimeout{30};
 
 Status create_marker(ObjectStore& store) {
   return store.create_object(kMarkerName, format_json(boost::json::object{
@@ -106,10 +107,14 @@ Result<std::unique_ptr<ObjectStore>> open_repository(const proto::RepositoryLoca
     return make_error(ErrorCode::kInvalidArgument,
                       "the repository's URL is invalid: expected an absolute path or s3://BUCKET/PREFIX");
   }
-  std::unique_ptr<ObjectStore> store = create_directory_store(location.url());
-  // One message for all causes tells the caller nothing about this machine's files.
-  if (const Result<std::string> token = read_token(*store, location.url());
-      !token || compute_sha256(*token) != compute_sha256(location.token())) {
+  std::unique_ptr<ObjectStore> store =
+      create_timeout_store(create_directory_store(location.url()), location.url(), kDirectoryTimeout);
+  const Result<std::string> token = read_token(*store, location.url());
+  if (!token && token.error().code == ErrorCode::kUnavailable) {
+    return tl::unexpected(token.error());
+  }
+  // One message for all other causes tells the caller nothing about this machine's files.
+  if (!token || compute_sha256(*token) != compute_sha256(location.token())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} is not a backup repository with this token. Every node and gateway needs the "
                       "directory under this path, and must run as its owner",

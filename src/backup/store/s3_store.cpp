@@ -1,8 +1,11 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <curl/curl.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <pugixml.hpp>
 #include <thread>
@@ -55,6 +58,25 @@ std::string parse_error_code(const S3Response& response) {
   return make_printable(abbreviate_text(document.child("Error").child_value("Code"), 60));
 }
 
+// 409 is the reply to one of two concurrent conditional writes. The codes report a stalled or damaged
+// transfer.
+bool is_transient_failure(const S3Response& response) {
+  constexpr std::array<std::string_view, 4> kCodes{"RequestTimeout", "IncompleteBody", "BadDigest",
+                                                   "XAmzContentSHA256Mismatch"};
+  return response.status >= 500 || response.status == 429 || response.status == 409 ||
+         response.status == 408 ||
+         (response.status == 400 && std::ranges::count(kCodes, parse_error_code(response)) != 0);
+}
+
+// A bucket with Object Lock refuses an upload without it.
+std::string format_md5_header(std::string_view body) {
+  std::string digest(EVP_MAX_MD_SIZE, '\0');
+  unsigned int digest_bytes = 0;
+  EVP_Digest(body.data(), body.size(), reinterpret_cast<unsigned char*>(digest.data()), &digest_bytes,
+             EVP_md5(), nullptr);
+  return "Content-MD5: " + absl::Base64Escape(digest.substr(0, digest_bytes));
+}
+
 class S3Store final : public ObjectStore {
  public:
   S3Store(proto::RepositoryLocation location, std::string bucket_url, std::string prefix,
@@ -99,6 +121,13 @@ class S3Store final : public ObjectStore {
         }
       }
       token = page.child_value("NextContinuationToken");
+      if (token.empty() && page.child("IsTruncated").text().as_bool()) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "cannot list {}/{}: the reply is truncated, and has no NextContinuationToken. The server "
+            "must support ListObjectsV2",
+            location_.url(), prefix);
+      }
     } while (!token.empty());
     std::ranges::sort(names);
     return names;
@@ -120,10 +149,7 @@ class S3Store final : public ObjectStore {
   // Fails unless the status is 2xx or accepted_status.
   Result<S3Response> send_request(const S3Request& request, std::string_view name, long accepted_status) {
     Result<S3Response> response = send_attempt(request);
-    // 409 is the reply to one of two concurrent conditional writes.
-    const auto is_transient = [&] {
-      return !response || response->status >= 500 || response->status == 429 || response->status == 409;
-    };
+    const auto is_transient = [&] { return !response || is_transient_failure(*response); };
     for (int index = 1; index < kMaxAttemptCount && is_transient() && !stop_.stop_requested(); ++index) {
       std::this_thread::sleep_for(kFirstRetryDelay * (1 << (index - 1)));
       response = send_attempt(request);
@@ -150,6 +176,7 @@ class S3Store final : public ObjectStore {
     for (const std::string& header :
          {"x-amz-content-sha256: " + encode_hex(compute_sha256(request.body)),
           session_token.empty() ? "" : "x-amz-security-token: " + session_token,
+          std::strcmp(request.method, "PUT") == 0 ? format_md5_header(request.body) : "",
           std::string("Content-Type: application/octet-stream"), request.header}) {
       if (!header.empty()) {
         headers.reset(curl_slist_append(headers.release(), header.c_str()));

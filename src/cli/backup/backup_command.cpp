@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/chrono.h>
 
 #include <CLI/CLI.hpp>
@@ -25,15 +26,25 @@ struct BackupOptions {
   bool is_full = false;
 };
 
-Status create_empty_directory(const fs::path& directory) {
+constexpr const char* kClaimName = "export-in-progress";
+
+// Creates kClaimName in an empty directory. Of several concurrent calls, at most one succeeds.
+Status claim_empty_directory(const fs::path& directory) {
   std::error_code error;
   if (fs::create_directories(directory, error)) {
     fs::permissions(directory, fs::perms::owner_all, error);
   }
+  bool is_claimed =
+      !error && fs::is_empty(directory, error) && fs::create_directory(directory / kClaimName, error);
+  // Another export may have begun and ended since the directory was empty.
+  if (is_claimed && std::distance(fs::directory_iterator(directory, error), {}) != 1) {
+    fs::remove(directory / kClaimName, error);
+    is_claimed = false;
+  }
   if (error) {
     return make_error(ErrorCode::kIoError, "cannot create {}: {}", directory.string(), error.message());
   }
-  if (!fs::is_empty(directory)) {
+  if (!is_claimed) {
     return make_error(ErrorCode::kConflict, "{} is not empty: a backup needs a new or empty directory",
                       directory.string());
   }
@@ -95,7 +106,11 @@ Status create_backup(GatewayClient& gateway, const BackupOptions& options) {
   DRIFTLESS_RETURN_IF_ERROR(start_key_lines);
   const Result<std::string> start_schema = fetch_schema_text(gateway);
   DRIFTLESS_RETURN_IF_ERROR(start_schema);
-  DRIFTLESS_RETURN_IF_ERROR(create_empty_directory(options.directory));
+  DRIFTLESS_RETURN_IF_ERROR(claim_empty_directory(options.directory));
+  const absl::Cleanup release_claim = [&] {
+    std::error_code error;
+    fs::remove(options.directory / kClaimName, error);
+  };
 
   const Status exported =
       save_passages(*client, options, progress, manifest)

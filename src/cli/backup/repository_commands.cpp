@@ -16,6 +16,7 @@ struct RepositoryOptions {
   std::string backup_id;
   std::optional<uint32_t> keep_last_count;
   std::optional<uint32_t> keep_day_count;
+  bool aborts_unfinished_backups = false;
   bool is_json = false;
 };
 
@@ -63,9 +64,10 @@ Status verify_on_nodes(GatewayClient& client, const RepositoryOptions& options) 
 }
 
 Status prune_backups(const RepositoryOptions& options) {
-  const Result<RetentionPolicy> policy =
+  Result<RetentionPolicy> policy =
       make_retention_policy(options.keep_last_count, options.keep_day_count, std::time(nullptr));
   DRIFTLESS_RETURN_IF_ERROR(policy);
+  policy->aborts_unfinished_backups = options.aborts_unfinished_backups;
   const Result<PruneResult> result = open_store(options).and_then(
       [&](const auto& store) { return prune_repository(*store, *policy, [] { return false; }); });
   DRIFTLESS_RETURN_IF_ERROR(result);
@@ -74,8 +76,11 @@ Status prune_backups(const RepositoryOptions& options) {
   }
   fmt::print("{} objects deleted\n", result->deleted_object_count);
   if (!result->blocking_id.empty()) {
-    print_diagnostic("the backup {} is unfinished or damaged, so unused packs stay until a later prune\n",
-                     result->blocking_id);
+    print_diagnostic(
+        "the backup {} is unfinished or damaged, so unused packs stay until a later prune. If it is "
+        "unfinished "
+        "and no longer runs, add --abort-unfinished\n",
+        result->blocking_id);
   }
   return {};
 }
@@ -108,6 +113,8 @@ void add_repository_commands(CLI::App& app) {
       ->add_option("--keep-days", options->keep_day_count,
                    "Keep the backups of this many days, and the latest")
       ->check(CLI::Range(1, 1000000));
+  prune->add_flag("--abort-unfinished", options->aborts_unfinished_backups,
+                  "Also remove the latest unfinished backups, which fail if they are still running");
   prune->callback([options] { exit_on_error(prune_backups(*options)); });
 }
 

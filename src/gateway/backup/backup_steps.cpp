@@ -177,7 +177,15 @@ Task<Result<json::object>> start_repository_backup(const RepositoryAccess& acces
     co_return tl::unexpected(settings.error());
   }
   *start.mutable_settings() = std::move(*settings);
-  const auto begin = [&] { return begin_backup(access.store, start); };
+  const auto begin = [&]() -> Result<std::string> {
+    if (has_cluster_version(ClusterVersion::kRelease040)) {
+      const Result<BackupEntry> base =
+          is_full ? BackupEntry() : find_base_backup(access.store, start.cluster_id());
+      DRIFTLESS_RETURN_IF_ERROR(base);
+      start.set_base_id(base->id);
+    }
+    return begin_backup(access.store, start);
+  };
   const Result<std::string> backup_id = co_await access.threads.run_blocking_work(begin);
   co_return backup_id.map([&](const std::string& id) {
     return format_unfinished_backup(id, 0,

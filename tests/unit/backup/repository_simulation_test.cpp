@@ -116,10 +116,13 @@ class RepositorySimulation {
     processes_.emplace_back(store_, [this, kind](ObjectStore& store) {
       Status status;
       if (kind < 4) {
-        status = prune_repository(store, policy_, [] { return false; }).map([](const PruneResult&) {});
+        RetentionPolicy policy = policy_;
+        policy.aborts_unfinished_backups = random_() % 16 == 0;
+        status = prune_repository(store, policy, [] { return false; }).map([](const PruneResult&) {});
       } else {
         // A retry runs beside the request that it repeats.
-        const Result<std::string> id = kind == 4 && !last_id_.empty() ? last_id_ : begin_backup(store, {});
+        const Result<std::string> id =
+            kind == 4 && !last_id_.empty() ? last_id_ : start_backup(store, /*has_base_id=*/kind > 5);
         status =
             id.and_then([&](const std::string& begun) { return continue_backup(store, last_id_ = begun); });
       }
@@ -128,6 +131,16 @@ class RepositorySimulation {
                   (kind >= 4 && status.error().code == ErrorCode::kNotFound))
           << status.error().message;
     });
+  }
+
+  // A backup of cluster version 1 records no base.
+  static Result<std::string> start_backup(ObjectStore& store, bool has_base_id) {
+    proto::BackupStart start;
+    if (has_base_id) {
+      DRIFTLESS_RETURN_IF_ERROR(
+          find_base_backup(store, "").map([&](const BackupEntry& base) { start.set_base_id(base.id); }));
+    }
+    return begin_backup(store, start);
   }
 
   Status continue_backup(ObjectStore& store, std::string id) {  // NOLINT(performance-unnecessary-value-param)

@@ -1,12 +1,14 @@
 """An S3 bucket in memory, for the replies that a real server does not give on demand. It checks no signature."""
 
+import base64
 import contextlib
+import hashlib
 import http.server
 import re
 from urllib.parse import parse_qsl, urlsplit
 
-from support.http_server import serve_http
-from support.repositories import S3Server
+from .http_server import serve_http
+from .repositories import S3Server
 
 
 class MemoryBucket:
@@ -50,6 +52,9 @@ class MemoryBucket:
             error_code, self.next_put_error = self.next_put_error, None
             if error_code:
                 return 400, error_code
+            # As in a bucket with Object Lock.
+            if headers["Content-MD5"] != base64.b64encode(hashlib.md5(body).digest()).decode():
+                return 400, "InvalidRequest"
             if key in self.objects and headers["If-None-Match"] == "*":
                 return 412, "PreconditionFailed"
             self.objects[key] = body
