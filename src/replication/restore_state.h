@@ -12,7 +12,7 @@
 namespace driftless {
 
 inline constexpr std::string_view kUnfinishedRestoreMessage =
-    "a restore has not finished: wait for it, or resume it with `driftless restore DIRECTORY --merge`";
+    "a restore has not finished: wait for it, or run its `driftless restore` command again with --merge";
 
 inline bool has_unfinished_restore(const proto::ShardState& state) {
   return state.restore().stage() == proto::RestoreState::WRITING;

@@ -17,6 +17,27 @@ std::string format_schema(const Schema& schema) {
   return format_json(json::object{{"fields", std::move(fields)}});
 }
 
+Result<Schema> parse_schema(std::string_view text) {
+  Result<json::value> document = parse_json(text.empty() ? R"({"fields":[]})" : text);
+  if (!document || !document->is_object() || !document->get_object()["fields"].is_array()) {
+    return make_error(ErrorCode::kInvalidArgument, "the backup's schema is no object with the list fields");
+  }
+  std::vector<FieldDeclaration> declarations;
+  for (json::value& definition : document->at("fields").get_array()) {
+    if (!definition.is_object() || !definition.get_object()["field"].is_string()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the backup's schema has a declaration without a field: {}",
+                        abbreviate_json(definition));
+    }
+    const std::string field(definition.at("field").get_string());
+    definition.get_object().erase("field");
+    Result<FieldDeclaration> declaration = parse_declaration(field, definition);
+    DRIFTLESS_RETURN_IF_ERROR(declaration);
+    declarations.push_back(std::move(*declaration));
+  }
+  return Schema(0, std::move(declarations));
+}
+
 Result<BackupSchema> select_backup_schema(std::string_view start_text, std::string_view end_text) {
   const Result<json::value> start = parse_json(start_text);
   DRIFTLESS_RETURN_IF_ERROR(start);

@@ -5,12 +5,13 @@
 #include <vector>
 
 #include "common/result.h"
+#include "schema/schema.h"
 
 namespace driftless {
 
-class Schema;
-
 std::string format_schema(const Schema& schema);
+// The inverse, whose result has the version zero. Empty text has no declaration.
+[[nodiscard]] Result<Schema> parse_schema(std::string_view text);
 
 struct BackupSchema {
   std::string text;

@@ -82,17 +82,25 @@ json::object make_deny_filter(json::object deny) {
 
 using WallCheck = absl::FunctionRef<Status(const json::value&)>;
 
-// Refuses whatever would hide nothing.
-Status parse_deny(const json::value& value, WallCheck check_wall, proto::ApiKey& key) {
-  if (!is_json_object(value)) {
-    return make_error(ErrorCode::kInvalidArgument, "deny must be an object, got {}", abbreviate_json(value));
+// Refuses whatever would hide nothing. Release 0.1.0 has stored such keys, so it concerns only new ones.
+Status check_deny_values(const json::value& definition) {
+  const json::value* deny = definition.is_object() ? definition.get_object().if_contains("deny") : nullptr;
+  if (deny == nullptr || !is_json_object(*deny)) {
+    return {};
   }
-  for (const auto& [field, values] : value.get_object()) {
+  for (const auto& [field, values] : deny->get_object()) {
     if (is_blank(field) || view_elements(values).empty()) {
       return make_error(ErrorCode::kInvalidArgument,
                         "deny needs a field and at least one value, got \"{}\": {}",
                         abbreviate_text(field, 80), abbreviate_json(values));
     }
+  }
+  return {};
+}
+
+Status parse_deny(const json::value& value, WallCheck check_wall, proto::ApiKey& key) {
+  if (!is_json_object(value)) {
+    return make_error(ErrorCode::kInvalidArgument, "deny must be an object, got {}", abbreviate_json(value));
   }
   DRIFTLESS_RETURN_IF_ERROR(check_wall(make_deny_filter(value.get_object())));
   key.set_deny_filter(value.get_object().empty() ? "" : format_json(value));
@@ -184,6 +192,7 @@ Result<proto::ApiKey> parse_key_definition(std::string_view body, FilterBinder& 
   }
   const auto document = parse_json(body);
   DRIFTLESS_RETURN_IF_ERROR(document);
+  DRIFTLESS_RETURN_IF_ERROR(check_deny_values(*document));
   const auto check_wall = [&](const json::value& filter) {
     return binder.bind_filter(filter).map([](const std::string&) {});
   };

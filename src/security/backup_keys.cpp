@@ -90,7 +90,24 @@ Result<BackupKeys> select_backup_keys(std::string_view start_lines, std::string_
   for (const proto::WallRecord& wall : end.list.walls()) {
     selected.lines += format_wall_line(wall);
   }
+  if (const std::vector<Error> errors = parse_key_lines(selected.lines).errors; !errors.empty()) {
+    return make_error(ErrorCode::kConflict, "a restore would refuse an API key, so revoke it: {}",
+                      errors.front().message);
+  }
   return selected;
+}
+
+Status check_backup_keys(const ParsedKeys& keys, bool skips_invalid_keys) {
+  if (keys.has_invalid_wall) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a wall cannot be restored, and leaving it out would lift it");
+  }
+  if (!keys.errors.empty() && !skips_invalid_keys) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} API keys cannot be restored: add --skip-invalid to leave them out",
+                      keys.errors.size());
+  }
+  return {};
 }
 
 }  // namespace driftless

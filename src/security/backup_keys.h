@@ -6,6 +6,7 @@
 
 #include "common/result.h"
 #include "proto/access.pb.h"
+#include "security/key_export.h"
 
 namespace driftless {
 
@@ -20,9 +21,12 @@ struct BackupKeys {
 
 // The arguments are the table's lines from before and after the passages were read. Returns the earlier keys
 // with the later revocations: a new key's wall may rest on an update that the backup lacks, and the backup
-// may hold a passage that was written after a revocation. Fails if that leaves no admin key. It keeps the
-// walls of both times.
+// may hold a passage that was written after a revocation. Fails if that leaves no admin key, or an invalid
+// key. It keeps the walls of both times.
 [[nodiscard]] Result<BackupKeys> select_backup_keys(std::string_view start_lines, std::string_view end_lines);
+
+// The check of a restore and of a verification.
+[[nodiscard]] Status check_backup_keys(const ParsedKeys& keys, bool skips_invalid_keys);
 
 // Adds the walls of other that list lacks. One whose name is taken gets another, so that both hold. Returns a
 // warning for each of those.

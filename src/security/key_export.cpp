@@ -120,6 +120,10 @@ ParsedKeys parse_key_lines_with_rules(std::string_view lines, uint32_t default_r
       parse_wall_line(document->at("wall"), wall_names, parsed);
       continue;
     }
+    const json::value* name =
+        document && document->is_object() ? document->get_object().if_contains("name") : nullptr;
+    const std::string name_suffix =
+        name == nullptr ? "" : fmt::format(" (its name is {})", abbreviate_json(*name));
     Result<proto::ApiKey> key = parse_key_line(std::move(document), default_rules);
     if (key && !names.insert(key->name()).second) {
       key = make_error(ErrorCode::kInvalidArgument, "the name \"{}\" is repeated", key->name());
@@ -128,7 +132,8 @@ ParsedKeys parse_key_lines_with_rules(std::string_view lines, uint32_t default_r
       *parsed.list.add_keys() = std::move(*key);
     } else {
       const size_t key_number = parsed.list.keys_size() + parsed.errors.size() + 1;
-      parsed.errors.push_back({key.error().code, fmt::format("key {}: {}", key_number, key.error().message)});
+      parsed.errors.push_back(
+          {key.error().code, fmt::format("key {}: {}{}", key_number, key.error().message, name_suffix)});
     }
   }
   return parsed;

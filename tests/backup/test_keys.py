@@ -186,7 +186,11 @@ def copy_backup_with_keys(source_directory, directory, keys, **manifest_fields):
 def test_restore_skips_only_an_invalid_key_and_only_on_request(source, start_cluster, tmp_path):
     # Release 41f7d39 had no limit on the number of denied fields.
     wall = {f"field{index}": "x" for index in range(70)} | {"client": "acme"}
-    keys = [make_key("root", "admin"), make_key("wide", deny=wall), make_key("invalid", deny={"client": []})]
+    keys = [
+        make_key("root", "admin"),
+        make_key("wide", deny=wall),
+        make_key("invalid", denny={"client": "a"}),
+    ]
     directory = copy_backup_with_keys(source.directory, tmp_path / "backup", keys)
     target = start_cluster(shards=1)
     for flags in (["--verify-only"], []):

@@ -181,7 +181,9 @@ def test_restore_resumes_after_kills_without_starting_over(start_cluster, direct
 
 def test_resumed_restore_skips_the_packs_that_are_done(start_cluster, directory_repository):
     source, target = start_cluster(shards=16, nodes=1, replicas=1), start_cluster(shards=3)
-    source.client.load_passages([{"id": str(index), "text": f"clause {index}"} for index in range(800)])
+    source.client.load_passages(
+        [{"id": str(index), "text": f"clause {index}", "metadata": {"a": "b"}} for index in range(800)]
+    )
     directory_repository.create_backup(source)
     # The restore stops at the last shard, whose index is unreadable.
     (index_path,) = directory_repository.path.glob("indexes/*-15-*")
@@ -189,6 +191,7 @@ def test_resumed_restore_skips_the_packs_that_are_done(start_cluster, directory_
     index_path.write_bytes(b"")
     assert "--merge" in directory_repository.run_command(target, "restore", check=False).stderr
     target.client.send_request("POST", "/v1/count", {}).expect_error(503)
+    index_path.write_bytes(content)
     assert (
         "another restore"
         in directory_repository.run_command(target, "restore", "--filter", "a=b", check=False).stderr
@@ -196,7 +199,6 @@ def test_resumed_restore_skips_the_packs_that_are_done(start_cluster, directory_
     target.stop_all()
     target.start_all()
 
-    index_path.write_bytes(content)
     output = directory_repository.run_command(target, "restore", "--merge").stdout
     assert 0 < int(re.search(r"(\d+) passages restored", output)[1]) < 100
     assert read_contents(target) == read_contents(source)

@@ -19,7 +19,7 @@ def test_export_needs_an_admin_key(secured, path):
     assert secured.admin.send_request("GET", path).status == 200
 
 
-@pytest.mark.parametrize("path", ["/v1/restore/begin", "/v1/restore/finish"])
+@pytest.mark.parametrize("path", ["/v1/restore/begin", "/v1/restore/cancel", "/v1/restore/finish"])
 def test_restore_needs_an_admin_key(secured, path):
     writer = secured.connect(secured.create_key(path.replace("/", "-"), "write"))
     secured.connect().send_request("POST", path, ["lease"]).expect_error(401)

@@ -5,9 +5,12 @@
 #include "cli/standard_streams.h"
 #include "common/backup_headers.h"
 #include "common/files/file.h"
+#include "common/json.h"
 #include "common/text.h"
 #include "embedding/model/model_contents.h"
-#include "security/key_export.h"
+#include "schema/line_reader.h"
+#include "schema/schema_export.h"
+#include "security/backup_keys.h"
 
 namespace driftless {
 namespace {
@@ -28,15 +31,7 @@ Result<proto::KeyList> read_keys(const ExportSourceOptions& options, const Backu
   for (const Error& error : keys->errors) {
     print_diagnostic("{}: {}\n", manifest.keys->name, make_printable(error.message));
   }
-  if (keys->has_invalid_wall) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "a wall cannot be restored, and leaving it out would lift it");
-  }
-  if (!keys->errors.empty() && !options.skips_invalid_lines) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} API keys cannot be restored: add --skip-invalid to leave them out",
-                      keys->errors.size());
-  }
+  DRIFTLESS_RETURN_IF_ERROR(check_backup_keys(*keys, options.skips_invalid_lines));
   const bool is_release_unknown = !manifest.has_value_rules && *model_format < 3 && options.release.empty();
   for (const proto::ApiKey& key : keys->list.keys()) {
     if (is_release_unknown && !key.is_revoked() && !key.allow_filter().empty()) {
@@ -65,6 +60,22 @@ Status restore_passages(GatewayClient& client, const ExportSourceOptions& option
   return mark_incomplete_documents(client, options.directory, manifest, attempt_id);
 }
 
+Status visit_export_metadata(const std::filesystem::path& directory, const BackupManifest& manifest,
+                             const std::function<void(std::string_view)>& visit) {
+  const auto visit_line = [&](const InputLine& line) {
+    // The load names an invalid line.
+    if (const Result<boost::json::value> passage = parse_json(line.text); passage && passage->is_object()) {
+      const boost::json::value* metadata = passage->get_object().if_contains("metadata");
+      visit(metadata == nullptr ? "{}" : format_json(*metadata));
+    }
+    return Status();
+  };
+  for (const BackupFile& file : manifest.passage_files) {
+    DRIFTLESS_RETURN_IF_ERROR(visit_file_lines(directory / file.name, visit_line));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<RestoreSource> open_export_source(const ExportSourceOptions& options) {
@@ -77,8 +88,8 @@ Result<RestoreSource> open_export_source(const ExportSourceOptions& options) {
   }));
   if (manifest->schema) {
     DRIFTLESS_RETURN_IF_ERROR(
-        read_backup_file(options.directory, *manifest->schema).map([&](std::string text) {
-          source.schema_text = std::move(text);
+        read_backup_file(options.directory, *manifest->schema).and_then(parse_schema).map([&](Schema schema) {
+          source.schema = std::move(schema);
         }));
   }
   if (manifest->keys) {
@@ -89,6 +100,7 @@ Result<RestoreSource> open_export_source(const ExportSourceOptions& options) {
   source.restore_passages = [options, files = *manifest](GatewayClient& client, uint64_t attempt_id) {
     return restore_passages(client, options, files, attempt_id);
   };
+  source.visit_metadata = std::bind_front(visit_export_metadata, options.directory, *manifest);
   fmt::print("verified the backup of {}: {} passages in space {}\n", make_printable(manifest->start_time),
              manifest->line_count, make_printable(manifest->space));
   return source;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 
+#include "access/named_wall.h"
 #include "cli/standard_streams.h"
 #include "common/hash.h"
 #include "common/json.h"
@@ -33,22 +34,12 @@ Status import_batch(GatewayClient& client, std::deque<proto::ApiKey>& keys) {
   return {};
 }
 
-Status import_walls(GatewayClient& client, const proto::KeyList& list) {
-  for (auto wall = list.walls().begin(); wall != list.walls().end();) {
-    std::string body = format_wall_line(*wall++);
-    for (size_t count = 1; wall != list.walls().end() && count < kMaxChangedWallCount; ++wall, ++count) {
-      const std::string line = format_wall_line(*wall);
-      if (body.size() + line.size() > kMaxKeyImportBytes) {
-        break;
-      }
-      body += line;
-    }
-    DRIFTLESS_RETURN_IF_ERROR(client.send_with_retries({"POST", "/v1/import/keys", body}));
-  }
-  if (!list.walls().empty()) {
-    fmt::print("{} walls restored\n", list.walls_size());
-  }
-  return {};
+proto::ApiKey make_temporary_key(const std::string& secret) {
+  proto::ApiKey key;
+  key.set_name(generate_temporary_key_name());
+  key.set_role(proto::KEY_ROLE_ADMIN);
+  key.set_secret_sha256(compute_sha256(secret));
+  return key;
 }
 
 Result<ParsedKeys> fetch_installed_keys(GatewayClient& client) {
@@ -90,7 +81,8 @@ Result<KeyInstaller> KeyInstaller::connect(const ClientOptions& options) {
   DRIFTLESS_RETURN_IF_ERROR(installer.use_secret(""));
   // A wrong URL fails here at once.
   DRIFTLESS_RETURN_IF_ERROR(installer.client_->send({.target = "/healthz"}));
-  const Result<HttpResponse> probe = installer.client_->send_with_retries({.target = "/v1/cluster"});
+  // A cluster with sign-in and no key serves its state and its keys to anyone, but not its schema.
+  const Result<HttpResponse> probe = installer.client_->send_with_retries({.target = "/v1/schema"});
   if (!probe && probe.error().code != ErrorCode::kUnauthenticated &&
       probe.error().code != ErrorCode::kForbidden) {
     return tl::unexpected(probe.error());
@@ -98,6 +90,7 @@ Result<KeyInstaller> KeyInstaller::connect(const ClientOptions& options) {
   const bool has_access_without_key = probe.has_value();
   const bool presents_certificate = !options.tls_directory.empty() && options.url.starts_with("https:");
   installer.is_cluster_open_ = has_access_without_key && !presents_certificate;
+  installer.needs_api_key_ = !has_access_without_key;
   if (!has_access_without_key) {
     DRIFTLESS_RETURN_IF_ERROR(installer.use_secret(options.api_key));
   }
@@ -143,7 +136,7 @@ Status KeyInstaller::check_keys_installable(const proto::KeyList& list) {
 
 Status KeyInstaller::install_keys(const proto::KeyList& list) {
   if (list.keys().empty()) {
-    return import_walls(*client_, list);
+    return {};
   }
   // The first request needs an admin key, and the key with which the others are sent.
   std::deque<proto::ApiKey> keys(list.keys().begin(), list.keys().end());
@@ -157,9 +150,7 @@ Status KeyInstaller::install_keys(const proto::KeyList& list) {
     proto::ApiKey temporary_key;
     if (!is_own_key(keys.front())) {
       secret = generate_key_secret();
-      temporary_key.set_name(generate_temporary_key_name());
-      temporary_key.set_role(proto::KEY_ROLE_ADMIN);
-      temporary_key.set_secret_sha256(compute_sha256(secret));
+      temporary_key = make_temporary_key(secret);
       keys.push_front(temporary_key);
     }
     // If an attempt with an unknown outcome has stored the keys, its repetition is refused. The loop below
@@ -175,8 +166,51 @@ Status KeyInstaller::install_keys(const proto::KeyList& list) {
   while (!keys.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(import_batch(*client_, keys));
   }
-  DRIFTLESS_RETURN_IF_ERROR(import_walls(*client_, list));
   return report_name_conflicts(*client_, list);
+}
+
+Status KeyInstaller::replace_excluded_key(const proto::KeyList& list) {
+  if (!needs_api_key_ || list.walls().empty()) {
+    return {};
+  }
+  const Result<ParsedKeys> installed = fetch_installed_keys(*client_);
+  DRIFTLESS_RETURN_IF_ERROR(installed);
+  proto::KeyTableUpdate update;
+  *update.mutable_keys() = installed->list.keys();
+  KeyTable table;
+  table.merge_update(update);
+  const auto own_grant = table.find_grant(options_.api_key);
+  const auto is_excluding = [&](const proto::WallRecord& wall) {
+    return NamedWall(wall).excludes_viewer(*own_grant->viewer) &&
+           std::ranges::any_of(list.walls(), std::bind_front(have_same_definition, std::cref(wall)));
+  };
+  if (!own_grant || !own_grant->viewer || std::ranges::none_of(installed->list.walls(), is_excluding)) {
+    return {};
+  }
+  const std::string secret = generate_key_secret();
+  std::deque keys{make_temporary_key(secret)};
+  std::string name = keys.front().name();
+  DRIFTLESS_RETURN_IF_ERROR(import_batch(*client_, keys));
+  temporary_key_name_ = std::move(name);
+  return use_secret(secret);
+}
+
+Status KeyInstaller::install_walls(const proto::KeyList& list) {
+  for (auto wall = list.walls().begin(); wall != list.walls().end();) {
+    std::string body = format_wall_line(*wall++);
+    for (size_t count = 1; wall != list.walls().end() && count < kMaxChangedWallCount; ++wall, ++count) {
+      const std::string line = format_wall_line(*wall);
+      if (body.size() + line.size() > kMaxKeyImportBytes) {
+        break;
+      }
+      body += line;
+    }
+    DRIFTLESS_RETURN_IF_ERROR(client_->send_with_retries({"POST", "/v1/import/keys", body}));
+  }
+  if (!list.walls().empty()) {
+    fmt::print("{} walls restored\n", list.walls_size());
+  }
+  return {};
 }
 
 Status KeyInstaller::wait_for_wall_conversion() {

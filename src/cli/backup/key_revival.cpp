@@ -9,7 +9,8 @@
 namespace driftless {
 
 Result<RestoredKeys> select_restored_keys(proto::KeyList backup_keys, const KeyRevival& revival,
-                                          std::string_view own_secret, bool has_target_keys) {
+                                          std::string_view own_secret, bool has_target_keys,
+                                          bool is_signed_in) {
   RestoredKeys restored{std::move(backup_keys)};
   auto& keys = *restored.list.mutable_keys();
   for (const std::string& name : revival.revoked_names) {
@@ -18,7 +19,7 @@ Result<RestoredKeys> select_restored_keys(proto::KeyList backup_keys, const KeyR
                         make_printable(name));
     }
   }
-  const bool has_backup_keys = !keys.empty();
+  const bool needs_admin_key = !keys.empty() || (!restored.list.walls().empty() && !is_signed_in);
   for (proto::ApiKey& key : keys) {
     key.set_is_revoked(key.is_revoked() || is_temporary_key(key) ||
                        std::ranges::count(revival.revoked_names, key.name()) != 0);
@@ -32,7 +33,7 @@ Result<RestoredKeys> select_restored_keys(proto::KeyList backup_keys, const KeyR
   };
   restored.withheld_count = std::ranges::count_if(keys, is_withheld);
   keys.erase(std::remove_if(keys.begin(), keys.end(), is_withheld), keys.end());
-  if (has_backup_keys && !has_target_keys && std::ranges::none_of(keys, is_valid_admin)) {
+  if (needs_admin_key && !has_target_keys && std::ranges::none_of(keys, is_valid_admin)) {
     restored.new_admin_secret = generate_key_secret();
     restored.new_admin_name = "admin-" + encode_hex(generate_random_bytes(4));
     proto::ApiKey& admin = *keys.Add();

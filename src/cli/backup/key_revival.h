@@ -23,8 +23,10 @@ struct RestoredKeys {
 };
 
 // Without revives_all_keys, the only valid key that stays is the admin key with own_secret. has_target_keys
-// says whether the cluster already has keys, and therefore an admin key.
+// says whether the cluster already has keys, and therefore an admin key. is_signed_in says whether it
+// requires a token from the caller, without which a wall needs a key.
 [[nodiscard]] Result<RestoredKeys> select_restored_keys(proto::KeyList backup_keys, const KeyRevival& revival,
-                                                        std::string_view own_secret, bool has_target_keys);
+                                                        std::string_view own_secret, bool has_target_keys,
+                                                        bool is_signed_in);
 
 }  // namespace driftless

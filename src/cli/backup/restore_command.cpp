@@ -5,6 +5,7 @@
 #include "cli/backup/key_revival.h"
 #include "cli/backup/restore_source.h"
 #include "cli/backup/schema_backup.h"
+#include "cli/client/controller_requests.h"
 #include "cli/client/filter_expression.h"
 #include "cli/commands.h"
 #include "cli/standard_streams.h"
@@ -27,28 +28,55 @@ struct RestoreOptions {
   KeyRevival key_revival;
 };
 
+Result<boost::json::object> fetch_cluster_state(GatewayClient& client) {
+  return retry_transient_errors([&] { return client.request_json({.target = "/v1/cluster"}); });
+}
+
 Status restore_model(GatewayClient& client, const RestoreSource& source) {
-  const Result<boost::json::object> state =
-      retry_transient_errors([&] { return client.request_json({.target = "/v1/cluster"}); });
+  const Result<boost::json::object> state = fetch_cluster_state(client);
   DRIFTLESS_RETURN_IF_ERROR(state);
   return state->at("space").as_string() == source.space
              ? Status()
              : upgrade_space(client, source.model_bytes, /*should_wait=*/true);
 }
 
-// Returns whether the restore has already finished.
-Result<bool> begin_attempt(KeyInstaller& installer, const RestoreOptions& options,
-                           const RestoreSource& source, const proto::KeyList& keys, uint64_t attempt_id) {
-  GatewayClient& client = installer.get_client();
-  // The cluster serves nothing from the beginning of a restore until its end.
-  return installer.check_keys_installable(keys)
-      .and_then([&] {
-        return client.send_with_retries(
-            {"POST", fmt::format("/v1/restore/begin?backup={}&attempt={}&resume={:d}", source.id, attempt_id,
-                                 options.is_merge)});
-      })
-      .and_then([](const HttpResponse& response) { return parse_json(response.body); })
+// The cluster serves nothing from the beginning of a restore until its end. Returns whether the restore has
+// already finished.
+Result<bool> close_cluster(GatewayClient& client, const RestoreSource& source, uint64_t attempt_id,
+                           bool is_merge) {
+  const auto send_begin = [&](uint64_t backup_id) {
+    return client.send_with_retries({"POST", fmt::format("/v1/restore/begin?backup={}&attempt={}&resume={:d}",
+                                                         backup_id, attempt_id, is_merge)});
+  };
+  Result<HttpResponse> response = send_begin(source.id);
+  if (!response && response.error().code == ErrorCode::kPreconditionFailed && source.resumable_id != 0) {
+    response = send_begin(source.resumable_id);
+  }
+  return response.and_then([](const HttpResponse& reply) { return parse_json(reply.body); })
       .map([](const boost::json::value& reply) { return reply.at("finished").as_bool(); });
+}
+
+// Like close_cluster. An upgrade of the model waits for a split, which cannot finish in a closed cluster, so
+// the cluster is opened for the duration of such a split.
+Result<bool> begin_attempt(GatewayClient& client, const RestoreSource& source, uint64_t attempt_id,
+                           bool is_merge) {
+  while (true) {
+    Result<bool> is_finished = close_cluster(client, source, attempt_id, is_merge);
+    if (!is_finished || *is_finished) {
+      return is_finished;
+    }
+    const Result<boost::json::object> state = fetch_cluster_state(client);
+    DRIFTLESS_RETURN_IF_ERROR(state);
+    if (state->at("space").as_string() == source.space || state->at("split").is_null()) {
+      return false;
+    }
+    DRIFTLESS_RETURN_IF_ERROR(
+        client.send_with_retries({"POST", fmt::format("/v1/restore/cancel?attempt={}", attempt_id)}));
+    print_diagnostic("waiting for the cluster's splits, which must precede the change of its model\n");
+    DRIFTLESS_RETURN_IF_ERROR(wait_for_state(client, [](const boost::json::object& current) -> Result<bool> {
+      return current.at("split").is_null();
+    }));
+  }
 }
 
 Status install_keys(KeyInstaller& installer, const RestoredKeys& keys) {
@@ -66,6 +94,28 @@ Status install_keys(KeyInstaller& installer, const RestoredKeys& keys) {
   return installer.install_keys(keys.list);
 }
 
+// Writes the schema, the keys and the passages. Only a refusal makes it search the backup for a declaration
+// that the passages do not fit.
+Status restore_contents(KeyInstaller& installer, const RestoreSource& source, const RestoredKeys& keys,
+                        uint64_t attempt_id) {
+  bool has_installed_keys = false;
+  const auto write_contents = [&](const std::set<std::string>& excluded_fields) -> Status {
+    DRIFTLESS_RETURN_IF_ERROR(restore_schema(installer.get_client(), source.schema, excluded_fields));
+    if (!has_installed_keys) {
+      DRIFTLESS_RETURN_IF_ERROR(install_keys(installer, keys));
+      has_installed_keys = true;
+    }
+    return source.restore_passages(installer.get_client(), attempt_id);
+  };
+  Status status = write_contents({});
+  if (status || status.error().code != ErrorCode::kInvalidArgument) {
+    return status;
+  }
+  const Result<std::set<std::string>> unfit_fields = find_unfit_fields(source);
+  DRIFTLESS_RETURN_IF_ERROR(unfit_fields);
+  return unfit_fields->empty() ? status : write_contents(*unfit_fields);
+}
+
 Status run_attempt(KeyInstaller& installer, const RestoreSource& source, const RestoredKeys& keys,
                    uint64_t attempt_id) {
   DRIFTLESS_RETURN_IF_ERROR(restore_model(installer.get_client(), source));
@@ -73,10 +123,10 @@ Status run_attempt(KeyInstaller& installer, const RestoreSource& source, const R
     fmt::print("a backup of format 1 holds no API keys{}\n",
                installer.is_cluster_open() ? ", and this cluster needs none" : "");
   }
-  DRIFTLESS_RETURN_IF_ERROR(
-      source.schema_text.empty() ? Status() : restore_schema(installer.get_client(), source.schema_text));
-  DRIFTLESS_RETURN_IF_ERROR(install_keys(installer, keys));
-  DRIFTLESS_RETURN_IF_ERROR(source.restore_passages(installer.get_client(), attempt_id));
+  DRIFTLESS_RETURN_IF_ERROR(installer.replace_excluded_key(keys.list));
+  DRIFTLESS_RETURN_IF_ERROR(restore_contents(installer, source, keys, attempt_id));
+  // The walls come last, because they may exclude the key that writes the passages.
+  DRIFTLESS_RETURN_IF_ERROR(installer.install_walls(keys.list));
   DRIFTLESS_RETURN_IF_ERROR(installer.get_client().send_with_retries(
       {"POST", fmt::format("/v1/restore/finish?attempt={}", attempt_id)}));
   return {};
@@ -103,9 +153,9 @@ Status restore_empty_cluster(const RestoreOptions& options, const RestoreSource&
   const uint64_t attempt_id = generate_random_id();
   Result<KeyInstaller> installer = KeyInstaller::connect(options.client);
   DRIFTLESS_RETURN_IF_ERROR(installer);
-  const Result<RestoredKeys> keys = installer->has_keys().and_then([&](bool has_target_keys) {
+  Result<RestoredKeys> keys = installer->has_keys().and_then([&](bool has_target_keys) {
     return select_restored_keys(source.keys.value_or(proto::KeyList()), options.key_revival,
-                                options.client.api_key, has_target_keys);
+                                options.client.api_key, has_target_keys, installer->needs_api_key());
   });
   if (!keys) {
     const bool may_be_installed = keys.error().code == ErrorCode::kUnauthenticated && options.is_merge;
@@ -114,11 +164,16 @@ Status restore_empty_cluster(const RestoreOptions& options, const RestoreSource&
         may_be_installed ? ". If the API keys are already restored, pass one of their admin keys as --api-key"
                          : "");
   }
-  const Result<bool> is_finished = begin_attempt(*installer, options, source, keys->list, attempt_id);
+  DRIFTLESS_RETURN_IF_ERROR(installer->check_keys_installable(keys->list));
+  DRIFTLESS_RETURN_IF_ERROR(source.check_filter ? source.check_filter(installer->get_client()) : Status());
+  const Result<bool> is_finished =
+      begin_attempt(installer->get_client(), source, attempt_id, options.is_merge);
   DRIFTLESS_RETURN_IF_ERROR(is_finished);
   if (*is_finished) {
     Status status = report_finished_restore(installer->get_client(), source);
-    if (status && options.key_revival.revives_all_keys) {
+    // The restore has installed the walls, and administrators may have changed them since.
+    if (status && (options.key_revival.revives_all_keys || !options.key_revival.revoked_names.empty())) {
+      keys->withheld_count = 0;
       status =
           install_keys(*installer, *keys).and_then([&] { return installer->wait_for_wall_conversion(); });
     }
@@ -140,6 +195,7 @@ Status restore_backup(RestoreOptions& options) {
   DRIFTLESS_RETURN_IF_ERROR(
       parse_filter_expressions("--filter", options.filter_expressions, options.skips_unreadable)
           .map([&](boost::json::object filter) { repository.filter = std::move(filter); }));
+  repository.skips_invalid_keys = options.export_source.skips_invalid_lines;
   if (options.is_only_missing) {
     return GatewayClient::create(options.client).and_then([&](const auto& client) {
       return restore_missing(*client, repository);
@@ -166,6 +222,7 @@ void add_restore_command(CLI::App& app) {
                                                "A directory or s3://BUCKET/PREFIX");
   command
       ->add_option("--backup", options->repository_source.backup_id, "The backup's ID; by default the latest")
+      ->check([](const std::string& id) { return id.empty() ? "the ID is empty" : ""; })
       ->needs(repository);
   command
       ->add_option("--filter", options->filter_expressions,
@@ -189,7 +246,12 @@ void add_restore_command(CLI::App& app) {
   command
       ->add_flag("--skip-invalid", options->export_source.skips_invalid_lines,
                  "Leave out the API keys and passages that this release refuses, instead of failing")
-      ->excludes(repository);
+      ->excludes(only_missing);
+  command
+      ->add_flag("--ignore-damaged-backups", options->repository_source.ignores_damaged_backups,
+                 "Restore without the walls and revocations of a later backup that is damaged")
+      ->needs(repository)
+      ->excludes(only_missing);
   command
       ->add_option(
           "--written-by", options->export_source.release,

@@ -149,6 +149,7 @@ Task<Result<json::object>> serve_prune(const RepositoryAccess& access, KeyCache&
 
 Task<Result<json::object>> serve_verify(const RepositoryAccess& access, KeyCache& /*keys*/,
                                         const ApiRequest& request, BackupRequest& parsed) {
+  parsed.step.unbound_filter = std::move(parsed.filter);
   return run_pack_step(access, request, parsed.step);
 }
 
@@ -161,12 +162,18 @@ Task<Result<json::object>> serve_restore(const RepositoryAccess& access, KeyCach
   }
   step.purpose = parsed.is_only_missing ? proto::BackupPackRequest::RESTORE_MISSING
                                         : proto::BackupPackRequest::RESTORE_ALL;
-  if (keys.check_lease()) {
-    const WallFields fields = WallGuard(keys.get_walls(), WallRemoval::kStrict).get_wall_fields();
-    step.has_walls = !fields || !fields->empty();
+  const auto guard =
+      std::make_shared<WallGuard>(keys.check_lease() ? keys.get_walls() : AllWalls(), WallRemoval::kStrict);
+  if (const WallFields& fields = guard->get_wall_fields();
+      !step.may_remove_walls && (!fields || !fields->empty())) {
+    step.wall_guard = guard;
   }
   if (!parsed.filter.is_null()) {
-    const auto bind = [&](FilterBinder& binder) { return binder.bind_filter(parsed.filter); };
+    const auto bind = [&](FilterBinder& binder) {
+      Result<std::string> text = binder.bind_filter(parsed.filter);
+      step.undeclared_fields = binder.get_undeclared_fields();
+      return text;
+    };
     Result<std::string> filter = co_await parse_with_schema(access.context, request.http.body.size(), bind);
     if (!filter) {
       co_return tl::unexpected(filter.error());
@@ -235,7 +242,7 @@ void add_backup_routes(Router& router, const GatewayContext& context, KeyCache& 
            {"create", {"backup", "full"}, serve_create},
            {"list", {}, serve_list},
            {"prune", {"keep_last", "keep_days"}, serve_prune},
-           {"verify", {"backup", "cursor"}, serve_verify},
+           {"verify", {"backup", "cursor", "filter"}, serve_verify},
            {"restore",
             {"backup", "cursor", "filter", "only_missing", "allow_wall_removal", "attempt"},
             serve_restore}}) {

@@ -35,11 +35,23 @@ Task<Result<std::string>> serve_restore_begin(const GatewayContext& context, con
   co_return is_finished.map([](bool value) { return fmt::format(R"({{"finished":{}}})", value); });
 }
 
+Result<uint64_t> parse_attempt_id(const std::string& query_string) {
+  return parse_query_parameters(query_string, {"attempt"}).and_then([](const QueryParameters& parameters) {
+    return parse_id_parameter(parameters, "attempt");
+  });
+}
+
+Task<Result<std::string>> serve_restore_cancel(const GatewayContext& context, const ApiRequest& request) {
+  const Result<uint64_t> attempt_id = parse_attempt_id(request.query_string);
+  if (!attempt_id) {
+    co_return tl::unexpected(attempt_id.error());
+  }
+  const Status status = co_await cancel_restore(context, request, *attempt_id);
+  co_return status.map([] { return std::string(R"({"finished":false})"); });
+}
+
 Task<Result<std::string>> serve_restore_finish(const GatewayContext& context, const ApiRequest& request) {
-  const Result<uint64_t> attempt_id = parse_query_parameters(request.query_string, {"attempt"})
-                                          .and_then([](const QueryParameters& parameters) {
-                                            return parse_id_parameter(parameters, "attempt");
-                                          });
+  const Result<uint64_t> attempt_id = parse_attempt_id(request.query_string);
   if (!attempt_id) {
     co_return tl::unexpected(attempt_id.error());
   }
@@ -54,6 +66,10 @@ void add_restore_routes(Router& router, const GatewayContext& context) {
       router, context,
       {.method = "POST", .path = "/v1/restore/begin", .role = Role::kAdmin, .has_query_parameters = true},
       serve_restore_begin);
+  add_json_route(
+      router, context,
+      {.method = "POST", .path = "/v1/restore/cancel", .role = Role::kAdmin, .has_query_parameters = true},
+      serve_restore_cancel);
   add_json_route(
       router, context,
       {.method = "POST", .path = "/v1/restore/finish", .role = Role::kAdmin, .has_query_parameters = true},

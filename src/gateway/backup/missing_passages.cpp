@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/json.h"
 #include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
 #include "common/passages/stored_text.h"
@@ -9,6 +10,8 @@
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
 #include "replication/write_condition.h"
+#include "schema/document_source.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {
@@ -55,30 +58,118 @@ void move_put(proto::RestoreBatch& restore, int index, proto::WriteBatch& batch)
   put.mutable_condition()->mutable_if_none_match()->set_matches_any(true);
 }
 
-// Returns how many missing passages it leaves out.
-uint64_t add_missing_documents(proto::RestoreBatch& restore, const BatchContents& contents,
-                               const DocumentStates& states, proto::WriteBatch& batch) {
-  uint64_t changed_count = 0;
+struct MissingDocument {
+  std::string id;
+  std::vector<int> indexes;             // Of the mutations that it lacks, and that match the filter.
+  std::optional<std::string> email_id;  // Set for an attachment, and empty if its ID lacks its name.
+  bool lacks_end = false;  // Whether it has passages, and one of those mutations follows them all.
+};
+
+std::optional<std::string> find_email_id(std::string_view document_id, std::string_view metadata) {
+  if (metadata.find(kAttachmentField) == std::string_view::npos) {
+    return std::nullopt;
+  }
+  const boost::json::value name = parse_metadata(metadata)[kAttachmentField];
+  if (!name.is_string()) {
+    return std::nullopt;
+  }
+  const std::string suffix = '/' + std::string(name.get_string());
+  return std::string(document_id.ends_with(suffix) ? document_id.substr(0, document_id.size() - suffix.size())
+                                                   : "");
+}
+
+// Returns the documents that this pass may complete, and counts the missing passages of the others.
+std::vector<MissingDocument> list_missing_documents(const proto::RestoreBatch& restore,
+                                                    const BatchContents& contents,
+                                                    const DocumentStates& states, AttachmentRules attachments,
+                                                    RestoreCounts& counts) {
+  std::vector<MissingDocument> documents;
   for (const auto& [id, indexes] : contents.documents) {
     const proto::DocumentState& state = states.documents.at(id);
-    std::vector<int> missing_indexes;
-    std::ranges::copy_if(indexes, std::back_inserter(missing_indexes), [&](int index) {
-      return restore.matches_filter(index) &&
-             !has_passage(state, parse_passage_id(restore.batch().mutations(index).id())->index);
-    });
-    if (missing_indexes.empty() || !is_document_unchanged(restore.batch(), indexes, state)) {
-      changed_count += missing_indexes.size();
+    MissingDocument document{id};
+    for (const int index : indexes) {
+      const uint64_t passage_index = parse_passage_id(restore.batch().mutations(index).id())->index;
+      if (restore.matches_filter(index) && !has_passage(state, passage_index)) {
+        document.indexes.push_back(index);
+        document.lacks_end |=
+            !state.index_bounds().empty() && passage_index >= *state.index_bounds().rbegin();
+      }
+    }
+    if (document.indexes.empty()) {
       continue;
     }
-    proto::MissingRestore::Document& expected = *batch.mutable_missing_restore()->add_documents();
-    expected.set_id(id);
-    expected.set_metadata_digest(state.metadata_digest());
-    expected.set_text_hash(state.text_hash());
-    for (const int index : missing_indexes) {
-      move_put(restore, index, batch);
+    document.email_id = find_email_id(id, restore.batch().mutations(indexes.front()).metadata());
+    if (attachments.is_second_pass && !document.email_id) {
+      continue;
+    }
+    if (!attachments.is_second_pass && document.email_id && attachments.wall_guard != nullptr) {
+      counts.deferred += document.indexes.size();
+    } else if (is_document_unchanged(restore.batch(), indexes, state)) {
+      documents.push_back(std::move(document));
+    } else {
+      counts.changed += document.indexes.size();
     }
   }
-  return changed_count;
+  return documents;
+}
+
+// An amendment that only removes the last passages leaves the texts and the metadata of the others, but gives
+// them new versions. The versions in another cluster's backup prove nothing.
+Task<Result<bool>> may_be_amended(const GatewayContext& context, ShardId shard,
+                                  const MissingDocument& document, const proto::DocumentState& state,
+                                  const proto::MissingRestore& conditions) {
+  if (!document.lacks_end || !conditions.has_backup_version()) {
+    co_return document.lacks_end;
+  }
+  proto::GetRequest request;
+  request.set_shard(to_underlying(shard));
+  request.set_id(format_passage_id({document.id, state.index_bounds(0)}));
+  request.set_timeout_ms(std::chrono::duration_cast<std::chrono::milliseconds>(kShardReadTimeout).count());
+  const auto reply = co_await call_any_replica<proto::GetResponse>(
+      context, shard, request, Clock::now() + kShardReadTimeout, kShardReadHedgeDelay);
+  co_return reply.map([&](const proto::GetResponse& response) {
+    return !response.has_passage() || response.passage().version() > conditions.backup_version();
+  });
+}
+
+Task<DocumentStates> read_email_states(const GatewayContext& context,
+                                       const std::vector<MissingDocument>& documents,
+                                       const std::string& request_id) {
+  std::set<std::string> ids;
+  for (const MissingDocument& document : documents) {
+    if (document.email_id && !document.email_id->empty()) {
+      ids.insert(*document.email_id);
+    }
+  }
+  return ids.empty() ? make_ready_task(DocumentStates())
+                     : read_document_states(context, {ids.begin(), ids.end()}, request_id);
+}
+
+// A missing e-mail may have been deleted behind a wall.
+bool may_leave_email_walls(const proto::WriteBatch& backup, const MissingDocument& document,
+                           const DocumentStates& emails, WallGuard& guard) {
+  const auto email = emails.documents.find(*document.email_id);
+  if (email == emails.documents.end() || email->second.metadata().empty() ||
+      email->second.has_more_metadata()) {
+    return true;
+  }
+  return std::ranges::any_of(document.indexes, [&](int index) {
+    const proto::Mutation& put = backup.mutations(index);
+    return std::ranges::any_of(email->second.metadata(), [&](const std::string& metadata) {
+      return !guard.check_replacement(put.id(), metadata, put.metadata());
+    });
+  });
+}
+
+void add_missing_document(proto::RestoreBatch& restore, const MissingDocument& document,
+                          const proto::DocumentState& state, proto::WriteBatch& batch) {
+  proto::MissingRestore::Document& expected = *batch.mutable_missing_restore()->add_documents();
+  expected.set_id(document.id);
+  expected.set_metadata_digest(state.metadata_digest());
+  expected.set_text_hash(state.text_hash());
+  for (const int index : document.indexes) {
+    move_put(restore, index, batch);
+  }
 }
 
 // The read only keeps present passages out of the log.
@@ -111,14 +202,19 @@ RestoreCounts& RestoreCounts::operator+=(const RestoreCounts& other) {
   changed += other.changed;
   withheld += other.withheld;
   refused += other.refused;
+  deferred += other.deferred;
   return *this;
 }
 
 Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& context,
                                                      proto::RestoreBatch& restore,
                                                      const proto::MissingRestore& conditions,
+                                                     AttachmentRules attachments,
                                                      ClientConnection connection) {
-  const BatchContents contents = group_passages(restore.batch());
+  BatchContents contents = group_passages(restore.batch());
+  if (attachments.is_second_pass) {
+    contents.plain_passages.clear();
+  }
   std::vector<std::string> document_ids;
   document_ids.reserve(contents.documents.size());
   for (const auto& [id, indexes] : contents.documents) {
@@ -136,10 +232,40 @@ Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& conte
   if (!status) {
     co_return tl::unexpected(status.error());
   }
-  RestoreCounts counts = co_await run_work(&context.workers, [&] {
-    const uint64_t changed_count = add_missing_documents(restore, contents, states, batch);
+  RestoreCounts counts;
+  std::vector<MissingDocument> documents = co_await run_work(&context.workers, [&] {
+    return list_missing_documents(restore, contents, states, attachments, counts);
+  });
+  for (MissingDocument& document : documents) {
+    const Result<bool> is_amended = co_await may_be_amended(context, ShardId{restore.shard()}, document,
+                                                            states.documents.at(document.id), conditions);
+    if (!is_amended) {
+      co_return tl::unexpected(is_amended.error());
+    }
+    if (*is_amended) {
+      counts.changed += std::exchange(document.indexes, {}).size();
+    }
+  }
+  std::erase_if(documents, [](const MissingDocument& document) { return document.indexes.empty(); });
+  DocumentStates emails;
+  if (attachments.wall_guard != nullptr) {
+    emails = co_await read_email_states(context, documents, request_id);
+  }
+  if (!emails.status) {
+    co_return tl::unexpected(emails.status.error());
+  }
+  counts.withheld = co_await run_work(&context.workers, [&] {
+    uint64_t withheld_count = 0;
+    for (const MissingDocument& document : documents) {
+      if (document.email_id && attachments.wall_guard != nullptr &&
+          may_leave_email_walls(restore.batch(), document, emails, *attachments.wall_guard)) {
+        withheld_count += document.indexes.size();
+      } else {
+        add_missing_document(restore, document, states.documents.at(document.id), batch);
+      }
+    }
     prepare_batch(context, batch);
-    return RestoreCounts{.changed = changed_count};
+    return withheld_count;
   });
   if (batch.mutations().empty()) {
     co_return counts;

@@ -1,6 +1,7 @@
 // Adds to a live shard the passages of a backup that it lacks.
 #pragma once
 
+#include "access/wall_guard.h"
 #include "gateway/write/shard_write.h"
 #include "proto/backup_repository.pb.h"
 
@@ -16,8 +17,17 @@ struct RestoreCounts {
   uint64_t withheld = 0;
   // Likewise, because the schema refuses their documents, or those exceed what one write can hold.
   uint64_t refused = 0;
+  // Missing ones that the second pass of AttachmentRules decides.
+  uint64_t deferred = 0;
 
   RestoreCounts& operator+=(const RestoreCounts& other);
+};
+
+// An attachment returns only within the walls of its e-mail, which may be missing too. So the first pass over
+// a backup defers the attachments, and a second one restores only those.
+struct AttachmentRules {
+  WallGuard* wall_guard = nullptr;  // Null if no wall has to be kept.
+  bool is_second_pass = false;
 };
 
 // restore has whole documents. A document gets its missing passages atomically, and only if all its present
@@ -25,6 +35,7 @@ struct RestoreCounts {
 Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& context,
                                                      proto::RestoreBatch& restore,
                                                      const proto::MissingRestore& conditions,
+                                                     AttachmentRules attachments,
                                                      ClientConnection connection);
 
 }  // namespace driftless

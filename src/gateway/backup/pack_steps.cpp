@@ -5,7 +5,10 @@
 #include "common/json.h"
 #include "gateway/backup/missing_passages.h"
 #include "gateway/backup/restore_steps.h"
+#include "gateway/schema/field_existence.h"
 #include "gateway/selection/shard_selection.h"
+#include "schema/schema_export.h"
+#include "security/backup_keys.h"
 
 namespace driftless {
 namespace {
@@ -35,6 +38,22 @@ bool is_backup_of_this_cluster(const RepositoryAccess& access, const BackupEntry
          access.context.topology_source.get_topology().value()->view->settings.cluster_id();
 }
 
+// A restore of missing passages reads the backup a second time if it has deferred an attachment, whose e-mail
+// may be in any pack. The number that the client gets is stage * pack_count + pack.
+struct PackCursor {
+  enum Stage : uint8_t { kFirstPass, kFirstPassWithDeferral, kAttachmentPass, kStageCount };
+
+  static PackCursor decode_number(size_t number, size_t pack_count) {
+    const Stage stage = number <= pack_count      ? kFirstPass
+                        : number < 2 * pack_count ? kFirstPassWithDeferral
+                                                  : kAttachmentPass;
+    return {stage, number - stage * pack_count};
+  }
+
+  Stage stage = kFirstPass;
+  size_t pack = 0;
+};
+
 class PackRun {
  public:
   PackRun(const RepositoryAccess& access, const ApiRequest& request, const PackStep& step,
@@ -52,11 +71,30 @@ class PackRun {
     }
   }
 
-  Task<Result<json::object>> process_packs(size_t first_pack) {
-    if (first_pack > positions_.size()) {
-      co_return make_error(ErrorCode::kInvalidArgument, "cursor is {}, but the backup has {} packs",
-                           first_pack, positions_.size());
+  // Returns whether the filter matches a passage. It does not end with the step.
+  Task<Result<bool>> find_match() {
+    stops_at_match_ = true;
+    for (size_t cursor = 0; cursor < positions_.size() && !has_match_;) {
+      const Result<json::object> reply = co_await process_packs(cursor);
+      if (!reply || has_client_left(connection_)) {
+        co_return reply ? make_error(ErrorCode::kUnavailable, "the client has closed its connection")
+                        : tl::unexpected(reply.error());
+      }
+      cursor = reply->at("cursor").to_number<size_t>();
     }
+    co_return has_match_;
+  }
+
+  Task<Result<json::object>> process_packs(size_t cursor_number) {
+    const size_t pack_count = positions_.size();
+    const PackCursor start = PackCursor::decode_number(cursor_number, pack_count);
+    if (start.pack > pack_count || (start.stage != PackCursor::kFirstPass &&
+                                    step_.purpose != proto::BackupPackRequest::RESTORE_MISSING)) {
+      co_return make_error(ErrorCode::kInvalidArgument, "cursor is {}, but the backup has {} packs",
+                           cursor_number, pack_count);
+    }
+    const size_t first_pack = start.pack;
+    is_attachment_pass_ = start.stage == PackCursor::kAttachmentPass;
     next_pack_ = first_pack;
     const size_t concurrency = std::clamp<size_t>(kPackCountPerNode * addresses_.size(), 1,
                                                   step_.purpose == proto::BackupPackRequest::RESTORE_MISSING
@@ -81,16 +119,21 @@ class PackRun {
     if (cursor == first_pack && !status) {
       co_return tl::unexpected(status.error());
     }
-    co_return json::object{{"backup", backup_id_},      {"finished", cursor == positions_.size()},
-                           {"cursor", cursor},          {"pack_count", positions_.size()},
-                           {"matched", counts.matched}, {"restored", counts.restored},
-                           {"changed", counts.changed}, {"withheld", counts.withheld},
-                           {"refused", counts.refused}};
+    const PackCursor::Stage stage = start.stage == PackCursor::kFirstPass && counts.deferred != 0
+                                        ? PackCursor::kFirstPassWithDeferral
+                                        : start.stage;
+    const size_t end_number =
+        (stage == PackCursor::kFirstPass ? 1 : size_t{PackCursor::kStageCount}) * pack_count;
+    cursor += stage * pack_count;
+    co_return json::object{
+        {"backup", backup_id_},      {"finished", cursor == end_number}, {"cursor", cursor},
+        {"pack_count", end_number},  {"matched", counts.matched},        {"restored", counts.restored},
+        {"changed", counts.changed}, {"withheld", counts.withheld},      {"refused", counts.refused}};
   }
 
  private:
   Task<Status> process_next_packs() {
-    while (!has_failed_ && next_pack_ < positions_.size()) {
+    while (!has_failed_ && !(stops_at_match_ && has_match_) && next_pack_ < positions_.size()) {
       const size_t pack = next_pack_++;
       const Result<RestoreCounts> counts = co_await process_pack(pack);
       if (!counts) {
@@ -98,6 +141,7 @@ class PackRun {
         co_return tl::unexpected(counts.error());
       }
       counts_[pack] = *counts;
+      has_match_ |= counts->matched != 0;
       if (Clock::now() > access_.step_end_time || has_client_left(connection_)) {
         break;
       }
@@ -110,7 +154,11 @@ class PackRun {
     if (!response) {
       co_return tl::unexpected(response.error());
     }
-    RestoreCounts counts{.matched = response->matched_count(), .refused = response->oversized_count()};
+    RestoreCounts counts;
+    if (!is_attachment_pass_) {
+      counts = {.matched = response->matched_count(), .refused = response->oversized_count()};
+    }
+    const AttachmentRules attachments{step_.wall_guard.get(), is_attachment_pass_};
     proto::MissingRestore conditions;
     conditions.set_may_remove_walls(step_.may_remove_walls);
     if (is_own_backup_) {
@@ -120,7 +168,7 @@ class PackRun {
       Task<Result<RestoreCounts>> write =
           step_.purpose == proto::BackupPackRequest::RESTORE_ALL
               ? write_whole_batch(restore)
-              : restore_missing_passages(access_.context, restore, conditions, connection_);
+              : restore_missing_passages(access_.context, restore, conditions, attachments, connection_);
       const Result<RestoreCounts> written = co_await std::move(write);
       if (!written) {
         co_return written;
@@ -175,20 +223,81 @@ class PackRun {
   ClientConnection connection_;
   size_t next_pack_ = 0;
   bool has_failed_ = false;
+  bool has_match_ = false;
+  bool stops_at_match_ = false;
+  bool is_attachment_pass_ = false;
   std::map<size_t, RestoreCounts> counts_;  // By the position of each finished pack.
 };
+
+// The checks of a restore that need no pack. An invalid key has to be left out, so it fails a verification.
+Status check_backup_settings(ObjectStore& store, const proto::BackupManifestObject& manifest) {
+  const ParsedKeys keys = parse_key_lines(manifest.settings().key_lines());
+  if (const Status status = check_backup_keys(keys, /*skips_invalid_keys=*/false); !status) {
+    return make_error(ErrorCode::kConflict, "{}. `driftless restore --verify-only` names the causes",
+                      status.error().message);
+  }
+  return read_backup_model(store, manifest).map([](const std::string& /*bytes*/) {});
+}
+
+// Fails with kInvalidArgument if an undeclared field of the filter is unknown to the backup, and in a live
+// cluster to that too.
+Task<Status> check_filter_fields(const RepositoryAccess& access, const ApiRequest& request,
+                                 const PackStep& step, const BackupEntry& backup,
+                                 const Schema& backup_schema) {
+  for (const UndeclaredField& field : step.undeclared_fields) {
+    if (backup_schema.find_declaration(field.name) != nullptr) {
+      continue;
+    }
+    if (step.purpose == proto::BackupPackRequest::RESTORE_MISSING) {
+      std::vector<UndeclaredField> fields(1, field);
+      const Status status = co_await check_fields_exist(access.context, std::move(fields));
+      if (status) {
+        continue;
+      }
+      if (status.error().code != ErrorCode::kInvalidArgument) {
+        co_return status;
+      }
+    }
+    const PackStep search{.filter = field.format_existence_filter()};
+    PackRun run(access, request, search, backup);
+    const Result<bool> exists = co_await run.find_match();
+    if (!exists) {
+      co_return tl::unexpected(exists.error());
+    }
+    if (!*exists) {
+      co_return make_error(
+          ErrorCode::kInvalidArgument,
+          "no passage of the backup {} has the field \"{}\", and it is not declared: correct the name",
+          backup.id, abbreviate_text(field.name, 80));
+    }
+  }
+  co_return Status();
+}
 
 }  // namespace
 
 Task<Result<json::object>> run_pack_step(const RepositoryAccess& access, const ApiRequest& request,
-                                         const PackStep& step) {
-  const auto find_backup = [&] {
-    Result<BackupEntry> found = find_complete_backup(access.store, step.backup_id);
-    if (found && step.purpose == proto::BackupPackRequest::VERIFY && !step.cursor) {
-      found = read_backup_model(access.store, found->manifest).map([&](const std::string&) {
-        return std::move(*found);
-      });
+                                         PackStep step) {
+  SchemaPointer backup_schema;
+  const auto prepare_step = [&](const proto::BackupManifestObject& manifest) -> Status {
+    Result<Schema> schema = parse_schema(manifest.settings().schema());
+    DRIFTLESS_RETURN_IF_ERROR(schema);
+    backup_schema = std::make_shared<const Schema>(std::move(*schema));
+    if (step.unbound_filter.is_null()) {
+      const bool is_first_check = step.purpose == proto::BackupPackRequest::VERIFY && !step.cursor;
+      return is_first_check ? check_backup_settings(access.store, manifest) : Status();
     }
+    FilterBinder binder(backup_schema);
+    return binder.bind_filter(step.unbound_filter).map([&](std::string filter) {
+      step.filter = std::move(filter);
+      step.undeclared_fields = binder.get_undeclared_fields();
+    });
+  };
+  const auto find_backup = [&] {
+    Result<BackupEntry> found =
+        find_complete_backup(access.store, step.backup_id).and_then([&](BackupEntry entry) {
+          return prepare_step(entry.manifest).map([&] { return std::move(entry); });
+        });
     return found.map_error([](Error error) {
       return Error{error.code == ErrorCode::kCorruption ? ErrorCode::kConflict : error.code,
                    std::move(error.message)};
@@ -202,13 +311,19 @@ Task<Result<json::object>> run_pack_step(const RepositoryAccess& access, const A
     request.caller.audit->add_string("backup", backup->id);
   }
   // Only the cluster that has deleted a passage knows its last metadata.
-  if (step.purpose == proto::BackupPackRequest::RESTORE_MISSING && step.has_walls && !step.may_remove_walls &&
+  if (step.purpose == proto::BackupPackRequest::RESTORE_MISSING && step.wall_guard &&
       !is_backup_of_this_cluster(access, *backup)) {
     co_return make_error(
         ErrorCode::kConflict,
         "the backup {} is of another cluster, which may have put its passages behind a wall since: "
         "to restore them anyway, add --allow-wall-removal",
         backup->id);
+  }
+  if (!step.cursor) {
+    const Status status = co_await check_filter_fields(access, request, step, *backup, *backup_schema);
+    if (!status) {
+      co_return tl::unexpected(status.error());
+    }
   }
   Result<uint64_t> first_pack = step.cursor.value_or(0);
   if (!step.cursor && step.purpose == proto::BackupPackRequest::RESTORE_ALL) {

@@ -4,8 +4,10 @@
 
 #include <boost/json/object.hpp>
 
+#include "access/wall_guard.h"
 #include "gateway/api/router.h"
 #include "gateway/backup/repository_access.h"
+#include "query/filter_binding.h"
 
 namespace driftless {
 
@@ -13,17 +15,21 @@ struct PackStep {
   std::string backup_id;  // Empty for the latest.
   proto::BackupPackRequest::Purpose purpose = proto::BackupPackRequest::VERIFY;
   std::string filter;
+  std::vector<UndeclaredField> undeclared_fields;  // Of filter.
+  // For VERIFY instead of those two, or null. The backup's schema binds it.
+  boost::json::value unbound_filter;
   // Counts the packs in the order of list_pack_positions(). Without it, the step begins with the first pack,
-  // or where a full restore was interrupted.
+  // or where a full restore was interrupted. See PackCursor for values beyond the pack count.
   std::optional<uint32_t> cursor;
   uint64_t attempt_id = 0;  // For RESTORE_ALL. See replication/restore_state.h.
   // For RESTORE_MISSING.
   bool may_remove_walls = false;
-  bool has_walls = true;
+  // Null if no wall has to be kept.
+  std::shared_ptr<WallGuard> wall_guard;
 };
 
 // Returns the reply of POST /v1/backups/verify or /v1/backups/restore.
 Task<Result<boost::json::object>> run_pack_step(const RepositoryAccess& access, const ApiRequest& request,
-                                                const PackStep& step);
+                                                PackStep step);
 
 }  // namespace driftless

@@ -27,7 +27,9 @@ Task<Status> commit_stage(const GatewayContext& context, const ApiRequest& reque
 Task<Status> finish_remaining_shards(const GatewayContext& context, const ApiRequest& request,
                                      const ShardStates& shards, uint64_t restore_id) {
   const ShardVisitor finish_shard = [&](ShardId shard) {
-    const proto::RestoreState& restore = shards[to_underlying(shard)].state().restore();
+    proto::RestoreState restore = shards[to_underlying(shard)].state().restore();
+    // With a count, the change would only record progress.
+    restore.clear_restored_pack_count();
     return restore.restore_id() == restore_id
                ? commit_barrier(context, shard, request,
                                 make_restore_batch(restore, proto::RestoreState::FINISHED))
@@ -109,6 +111,28 @@ Task<Status> record_restore_progress(const GatewayContext& context, uint64_t att
   const auto reply = co_await commit_to_shard(
       context, first_shard, make_restore_batch(restore, proto::RestoreState::WRITING), no_client);
   co_return reply ? Status() : tl::unexpected(reply.error());
+}
+
+Task<Status> cancel_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id) {
+  const Result<ShardStates> shards = co_await read_shard_states(context);
+  if (!shards) {
+    co_return tl::unexpected(shards.error());
+  }
+  proto::RestoreState restore;
+  for (const proto::ShardStateResponse& shard : *shards) {
+    const bool is_closed = has_unfinished_restore(shard.state());
+    if (shard.state().passage_count() != 0 ||
+        (is_closed && get_active_attempt_id(shard.state()) != attempt_id)) {
+      co_return make_error(
+          ErrorCode::kPreconditionFailed,
+          "the restore cannot be cancelled: the cluster has passages, or another attempt than {}",
+          attempt_id);
+    }
+    if (is_closed) {
+      restore.set_restore_id(shard.state().restore().restore_id());
+    }
+  }
+  co_return co_await commit_stage(context, request, restore, proto::RestoreState::NONE);
 }
 
 Task<Status> finish_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id) {

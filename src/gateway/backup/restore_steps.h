@@ -23,6 +23,9 @@ Task<Result<uint64_t>> read_restore_progress(const GatewayContext& context);
 // Call it once the writes of those packs are acknowledged. It also works after the client has disconnected.
 Task<Status> record_restore_progress(const GatewayContext& context, uint64_t attempt_id, uint64_t pack_count);
 
+// Opens the cluster again. Call it only while the attempt has sent no write.
+Task<Status> cancel_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id);
+
 // Call it once all writes of the attempt are acknowledged.
 Task<Status> finish_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id);
 
