@@ -96,7 +96,8 @@ def test_every_operation_replies_as_described(api, cluster, other_model_path, st
     call_admin_operations(api, cluster, other_model_path)
     call_key_operations(api)
     empty_api = DescribedApi(start_cluster(shards=1).client)
-    empty_api.call_operation("beginRestore")
+    for operation_id in ("beginRestore", "cancelRestore", "beginRestore"):
+        empty_api.call_operation(operation_id)
     empty_api.call_operation("finishRestore", b"")
     assert api.succeeded_ids | empty_api.succeeded_ids == set(api.operations)
 
@@ -151,6 +152,8 @@ def call_backup_operations(api, cluster, repository):
     api.call_operation("listBackups", body)
     api.call_operation("verifyBackup", body)
     api.call_operation("restoreBackup", body | {"only_missing": True, "filter": {"client": "acme"}})
+    assert api.call_operation("pruneBackups", body | {"keep_last": 1})["blocked_by"] is None
+    max(repository.path.glob("started/*")).write_bytes(b"damaged")
     assert api.call_operation("pruneBackups", body | {"keep_last": 1})["blocked_by"]
 
 
