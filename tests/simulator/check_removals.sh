@@ -227,7 +227,7 @@ check_document_removal "skipping a late or duplicated document mutation"
 replace_text gateway/documents/document_decision.cpp '!rules_.is_caller_restricted();' 'true;'
 check_document_removal "the condition of a delete by a caller with a wall"
 
-replace_text storage/changes/change_applier.cpp 'if (verdict.has_modification()) {' 'if (false) {'
+replace_text storage/changes/change_applier.cpp 'return verdict.has_modification() ||' 'return'
 check_document_removal "rejecting a write that a running change by filter precedes"
 
 replace_text storage/changes/change_applier.cpp 'step_.listed_version() >= change.progress.start_version()' 'true'
