@@ -18,7 +18,8 @@ The splitter asks the tokenizer. A cut is taken only if the 48 visible bytes on 
 feed stays if replacing it would change them. So `ingest` now depends on `words`. Special cases for hyphens would have been a third definition of a word.
 
 A first version tried forced cuts blindly, and the property test refuted it at seed 108: long words used up the attempts. The last resort now takes the
-candidates from the tokens' ranges. With 48 attempts for each phase, 15 MB in which every line ends with a hyphen took 16 to 20 s instead of 1.2, so the limit is 8.
+candidates from the tokens' ranges. With 48 attempts for each phase, 15 MB in which every line ends with a hyphen took 16 to 20 s instead of 1.2, so the limit is 8,
+with which it takes 5.6 s.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 import itertools
 import random
 import re
+import zlib
 
 import pytest
 from support.pdf import make_page, write_pdf
@@ -91,3 +92,57 @@ def test_each_word_of_random_layouts_is_stored(load_pages):
     pages = [generate_page(generator, words) for _ in range(150)]
     expected_words = {word for page in pages for text in page for word in text[2].split()}
     assert expected_words - set(re.findall(r"\w+", " ".join(load_pages(pages).texts))) == set()
+
+
+def test_staggered_columns_keep_their_words(load_pages):
+    rows = [
+        [f"The {name} {duty} is to be kept in repair" for name in TOPICS]
+        for duty in ("store", "yard", "shed")
+    ]
+    page = [
+        (50 + 180 * column_index, 650 - 12 * row_index - 4 * column_index, text, 11)
+        for row_index, row in enumerate(rows)
+        for column_index, text in enumerate(row)
+    ]
+    assert load_pages([page]).list_missed(itertools.chain(*rows)) == []
+
+
+def test_form_value_is_stored_in_its_sentence(load_pages):
+    page = [(72, 700, "It has a term of"), (215, 700, "months from today."), *make_body("timber", y=686)]
+    assert load_pages([[*page, (152, 701, "twenty four")]]).has_phrase("term of twenty four months")
+
+
+def test_expanded_text_has_its_words(load_file, tmp_path):
+    write_pdf(path := tmp_path / "lease.pdf", [[(72, 700, "LEASE AGREEMENT")]])
+    path.write_bytes(path.read_bytes().replace(b"BT/F", b"BT 3 Tc/F").replace(b"/Length ", b"/Unused "))
+    assert load_file(path).texts == ["LEASE AGREEMENT"]
+
+
+def test_two_copies_of_a_letter_are_no_scan(load_pages):
+    letter = [
+        (72, 700, "NOTICE"),
+        (72, 650, "The rent of the warehouse rises to 900 dollars a month."),
+        (72, 600, "Yours faithfully"),
+    ]
+    assert "".join(load_pages([letter, letter]).texts).count("rises to 900 dollars") == 2
+
+
+def test_single_stamped_page_is_a_scan(load_refused_file, tmp_path):
+    write_pdf(path := tmp_path / "scan.pdf", [[(20, 772, "Envelope ID: 7F3A91C2-5D10-4E6B", 8)]])
+    assert "scan" in load_refused_file(path)
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+@pytest.mark.parametrize(
+    ("entries", "expected_cause"),
+    [(b"/Collection 9 0 R/Names<</EmbeddedFiles<<>>>>", "portfolio"), (b"/NeedsRendering true", "XFA form")],
+)
+def test_file_whose_pages_are_a_placeholder_is_refused(
+    load_refused_file, tmp_path, entries, expected_cause, is_compressed
+):
+    write_pdf(path := tmp_path / "cover.pdf", [make_body("timber")])
+    content = b"<<" + entries + b">>"
+    if is_compressed:
+        content = b"<</Type/ObjStm/Filter/FlateDecode>>stream\n" + zlib.compress(content) + b"\nendstream"
+    path.write_bytes(path.read_bytes().replace(b"xref\n0", b"99 0 obj\n" + content + b"\nendobj\nxref\n0"))
+    assert expected_cause in load_refused_file(path)

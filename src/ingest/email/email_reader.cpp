@@ -8,9 +8,11 @@
 #include <algorithm>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "common/json.h"
 #include "common/text.h"
+#include "ingest/email/charsets.h"
 #include "ingest/email/html_text.h"
 #include "ingest/file_limits.h"
 #include "ingest/text_builder.h"
@@ -19,6 +21,8 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxNameBytes = 160;
+constexpr std::string_view kEncryptedMessage =
+    "the e-mail is encrypted, or wrapped in an S/MIME signature: save a decrypted copy";
 // GMime keeps about 2 KiB for each part.
 constexpr size_t kMaxBoundaryCount = 20 * kMaxAttachmentCount;
 
@@ -41,30 +45,61 @@ std::string capture_bytes(Writer write_bytes) {
   return {array->data, array->data + array->len};
 }
 
-// Undoes the transfer encoding, and converts a text that names its charset to UTF-8.
-Result<std::string> decode_content(GMimePart* part) {
+// GMime stops at the first padding, but some programs pad each chunk.
+std::optional<std::string> decode_base64_chunks(GMimeDataWrapper* content) {
+  if (content == nullptr || g_mime_data_wrapper_get_encoding(content) != GMIME_CONTENT_ENCODING_BASE64) {
+    return std::nullopt;
+  }
+  GMimeStream* source = g_mime_data_wrapper_get_stream(content);
+  std::string text = capture_bytes([&](GMimeStream* stream) {
+    return g_mime_stream_reset(source) == 0 && g_mime_stream_write_to_stream(source, stream) >= 0;
+  });
+  const size_t padding_offset = text.find('=');
+  const auto is_base64 = [](char byte) {
+    return absl::ascii_isalnum(byte) || std::string_view("+/=\r\n").find(byte) != std::string_view::npos;
+  };
+  if (text.find_first_not_of("=\r\n", padding_offset) == std::string::npos ||
+      !std::ranges::all_of(text, is_base64)) {
+    return std::nullopt;
+  }
+  text += "==";  // The last chunk may lack its padding.
+  gsize size = 0;
+  g_base64_decode_inplace(text.data(), &size);
+  text.resize(size);
+  return text;
+}
+
+std::string undo_transfer_encoding(GMimePart* part) {
   GMimeDataWrapper* content = g_mime_part_get_content(part);
-  std::string bytes = capture_bytes([&](GMimeStream* stream) {
+  if (std::optional<std::string> bytes = decode_base64_chunks(content)) {
+    return std::move(*bytes);
+  }
+  return capture_bytes([&](GMimeStream* stream) {
     return content != nullptr && g_mime_data_wrapper_write_to_stream(content, stream) >= 0;
   });
+}
+
+// Undoes the transfer encoding, and converts a text that names its charset to UTF-8.
+Result<std::string> decode_content(GMimePart* part) {
   const char* charset = g_mime_object_get_content_type_parameter(GMIME_OBJECT(part), "charset");
   if (!has_type(GMIME_OBJECT(part), "text", "*") || charset == nullptr) {
-    return bytes;
+    return undo_transfer_encoding(part);
   }
-  // As in browsers, Latin-1 stands for the code page that extends it.
-  const std::string canonical_name = absl::AsciiStrToLower(g_mime_charset_canon_name(charset));
-  const char* name = canonical_name == "iso-8859-1" ? "WINDOWS-1252" : g_mime_charset_iconv_name(charset);
-  if (canonical_name == "us-ascii" || canonical_name.find("unknown") != std::string::npos) {
-    return bytes;
+  if (std::optional<std::string> text = convert_charset(undo_transfer_encoding(part), charset)) {
+    return std::move(*text);
   }
-  gsize size = 0;
-  const std::unique_ptr<char, decltype(&g_free)> text(
-      g_convert(bytes.data(), std::ssize(bytes), "UTF-8", name, nullptr, &size, nullptr), g_free);
-  if (!text) {
-    return make_error(ErrorCode::kInvalidArgument, "the file is damaged: a text is not in its charset \"{}\"",
-                      make_printable(abbreviate_text(charset, 40)));
-  }
-  return std::string(text.get(), size);
+  return make_error(ErrorCode::kInvalidArgument, "the file is damaged: a text is not in its charset \"{}\"",
+                    make_printable(abbreviate_text(charset, 40)));
+}
+
+// An attached file, such as "contract.pdf.p7m", may be signed or encrypted by itself.
+bool is_encrypted_body(GMimeObject* object, size_t depth) {
+  const bool is_smime =
+      has_type(object, "application", "pkcs7-mime") || has_type(object, "application", "x-pkcs7-mime");
+  const std::string_view name =
+      GMIME_IS_PART(object) ? view_text(g_mime_part_get_filename(GMIME_PART(object))) : "";
+  return has_type(object, "multipart", "encrypted") ||
+         (is_smime && (depth == 0 || name.empty() || name == "smime.p7m"));
 }
 
 std::string_view get_extension(GMimeObject* object) {
@@ -80,20 +115,27 @@ std::string_view get_extension(GMimeObject* object) {
 class MessageReader {
  public:
   Result<Email> read_message(GMimeMessage* message) && {
+    GMimeHeaderList* headers = g_mime_object_get_header_list(GMIME_OBJECT(message));
     for (const char* name : {"Subject", "From", "To", "Cc", "Bcc", "Date"}) {
-      if (const std::string_view value = view_text(g_mime_object_get_header(GMIME_OBJECT(message), name));
-          !is_blank(value)) {
-        builder_.append_text(fmt::format("{}: {}", name, value));
-        builder_.start_line();
+      for (int index = 0; index < g_mime_header_list_get_count(headers); ++index) {
+        GMimeHeader* header = g_mime_header_list_get_header_at(headers, index);
+        const bool has_name = g_ascii_strcasecmp(g_mime_header_get_name(header), name) == 0;
+        if (const std::string value =
+                has_name ? decode_header_value(view_text(g_mime_header_get_raw_value(header))) : "";
+            !is_blank(value)) {
+          builder_.append_text(fmt::format("{}: {}", name, value));
+          builder_.start_line();
+        }
       }
     }
     builder_.add_barrier();
     if (GMimeObject* body = g_mime_message_get_mime_part(message)) {
       DRIFTLESS_RETURN_IF_ERROR(read_object(body, 0, /*reads_text=*/true));
+      DRIFTLESS_RETURN_IF_ERROR(add_following_messages(body));
     }
     Result<StructuredText> document = std::move(builder_).finish_text();
     DRIFTLESS_RETURN_IF_ERROR(document);
-    return Email{{std::move(*document)}, std::move(attachments_)};
+    return Email{{std::move(*document), std::move(warnings_)}, std::move(attachments_)};
   }
 
  private:
@@ -103,10 +145,8 @@ class MessageReader {
       return make_error(ErrorCode::kTooLarge, "the e-mail nests its parts deeper than the limit of {}",
                         kMaxEmailDepth);
     }
-    if (has_type(object, "multipart", "encrypted") || has_type(object, "application", "pkcs7-mime") ||
-        has_type(object, "application", "x-pkcs7-mime")) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the e-mail is encrypted, or wrapped in an S/MIME signature: save a decrypted copy");
+    if (is_encrypted_body(object, depth)) {
+      return make_error(ErrorCode::kInvalidArgument, "{}", kEncryptedMessage);
     }
     if (GMIME_IS_MULTIPART(object)) {
       return read_multipart(GMIME_MULTIPART(object), depth, reads_text);
@@ -136,10 +176,13 @@ class MessageReader {
                                     [](GMimeObject* child) { return has_type(child, "text", "plain"); });
     }
     const size_t earlier_text_count = text_count_;
+    const size_t related_count = has_type(GMIME_OBJECT(multipart), "multipart", "related") ? 1 : 0;
+    related_depth_ += related_count;
     for (GMimeObject* child : children) {
       DRIFTLESS_RETURN_IF_ERROR(read_object(
           child, depth + 1, reads_text && (!has_alternatives || text_count_ == earlier_text_count)));
     }
+    related_depth_ -= related_count;
     return {};
   }
 
@@ -149,20 +192,31 @@ class MessageReader {
     const bool is_html = has_type(object, "text", "html");
     const bool is_body = (is_html || has_type(object, "text", "plain")) && !is_attached &&
                          g_mime_part_get_filename(part) == nullptr;
-    if ((is_body && !reads_text) ||
-        (has_type(object, "image", "*") && !is_attached && g_mime_part_get_content_id(part) != nullptr)) {
+    if (is_body && !reads_text) {
+      return {};
+    }
+    if (has_type(object, "image", "*") && !is_attached && g_mime_part_get_content_id(part) != nullptr) {
+      report_inline_image(part);
       return {};
     }
     Result<std::string> content = decode_content(part);
-    DRIFTLESS_RETURN_IF_ERROR(content);
     if (!is_body) {
-      return add_attachment(object, std::move(*content));
+      // The reader of its type refuses a text that is not in its charset.
+      return add_attachment(object, content ? std::move(*content) : undo_transfer_encoding(part));
+    }
+    DRIFTLESS_RETURN_IF_ERROR(content);
+    if (const size_t offset = content->find("-----BEGIN PGP MESSAGE-----"); offset != std::string::npos) {
+      if (text_count_ == 0 &&
+          is_blank(remove_byte_order_mark(std::string_view(*content).substr(0, offset)))) {
+        return make_error(ErrorCode::kInvalidArgument, "{}", kEncryptedMessage);
+      }
+      warnings_.emplace_back("a part of the body is encrypted with PGP: save a decrypted copy");
     }
     if (!is_valid_utf8(*content)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the body is not valid UTF-8, and names no other charset");
     }
-    text_count_ += is_blank(*content) ? 0 : 1;
+    text_count_ += is_blank(remove_byte_order_mark(*content)) ? 0 : 1;
     builder_.start_paragraph();
     if (is_html) {
       return append_html_text(*content, builder_);
@@ -179,16 +233,49 @@ class MessageReader {
     };
     const bool is_flowed = has_parameter("format", "flowed");
     const size_t deleted_space_count = has_parameter("delsp", "yes") ? 1 : 0;
+    std::optional<size_t> flowing_quote_depth;  // Of the previous line, if it continues.
     for (const absl::string_view piece : absl::StrSplit(text, '\n')) {
-      const std::string_view line(piece.data(),
-                                  piece.size() - (!piece.empty() && piece.back() == '\r' ? 1 : 0));
-      if (is_flowed && line.ends_with(' ') && line != "-- " && !is_blank(line)) {
-        builder_.append_text(line.substr(0, line.size() - deleted_space_count));
-      } else {
-        builder_.append_text(line);
+      std::string_view line(piece.data(), piece.size() - (!piece.empty() && piece.back() == '\r' ? 1 : 0));
+      const size_t quote_depth = std::min(line.find_first_not_of('>'), line.size());
+      std::string_view content = line.substr(quote_depth);
+      consume_any_of(content, " ");
+      if (flowing_quote_depth == quote_depth) {
+        line = content;
+      } else if (flowing_quote_depth) {
+        builder_.start_line();
+      }
+      const bool flows = is_flowed && content.ends_with(' ') && content != "-- " && !is_blank(content);
+      flowing_quote_depth = flows ? std::optional(quote_depth) : std::nullopt;
+      builder_.append_text(line.substr(0, line.size() - (flows ? deleted_space_count : 0)));
+      if (!flows) {
         builder_.start_line();
       }
     }
+  }
+
+  // A small image that an HTML body shows is a logo. Any other may be a photographed page.
+  void report_inline_image(GMimePart* part) {
+    constexpr size_t kMaxLogoBytes = 32 << 10;
+    if ((related_depth_ == 0 || undo_transfer_encoding(part).size() > kMaxLogoBytes) &&
+        warnings_.size() < kMaxAttachmentCount) {
+      const std::string_view name = view_text(g_mime_part_get_filename(part));
+      warnings_.push_back(fmt::format(
+          "the inline image {} is not read",
+          make_printable(abbreviate_text(name.empty() ? view_text(g_mime_part_get_content_id(part)) : name,
+                                         kMaxNameBytes))));
+    }
+  }
+
+  // In a mailbox file, further messages follow the last boundary of the first one.
+  Status add_following_messages(GMimeObject* body) {
+    const std::string_view epilogue = trim_white_space(
+        GMIME_IS_MULTIPART(body) ? view_text(g_mime_multipart_get_epilogue(GMIME_MULTIPART(body))) : "");
+    if (!epilogue.starts_with("From ")) {
+      return {};
+    }
+    warnings_.emplace_back("the file has several messages: the later ones are read as an attachment");
+    const ObjectPointer<GMimeMessagePart> part(g_mime_message_part_new("rfc822"));
+    return add_attachment(GMIME_OBJECT(part.get()), std::string(epilogue));
   }
 
   Status add_attachment(GMimeObject* object, std::string bytes) {
@@ -220,6 +307,8 @@ class MessageReader {
 
   TextBuilder builder_;
   size_t text_count_ = 0;
+  size_t related_depth_ = 0;
+  std::vector<std::string> warnings_;
   std::vector<EmailAttachment> attachments_;
   absl::flat_hash_set<std::string> names_;
 };
@@ -231,6 +320,29 @@ size_t count_boundary_lines(std::string_view bytes) {
     ++count;
   }
   return count;
+}
+
+// Whether the parts of message itself are complete, and it has an attached e-mail, which may not be.
+bool may_confine_damage(GMimeMessage* message, std::string_view file_bytes) {
+  constexpr size_t kMaxMultipartCount = 64;
+  bool has_attached_message = false;
+  size_t multipart_count = 0;
+  for (std::vector objects{g_mime_message_get_mime_part(message)}; !objects.empty();) {
+    GMimeObject* object = objects.back();
+    objects.pop_back();
+    if (GMIME_IS_MULTIPART(object)) {
+      const char* boundary = g_mime_object_get_content_type_parameter(object, "boundary");
+      if (boundary == nullptr || ++multipart_count > kMaxMultipartCount ||
+          file_bytes.rfind(fmt::format("\n--{}--", boundary)) == std::string_view::npos) {
+        return false;
+      }
+      for (int index = 0; index < g_mime_multipart_get_count(GMIME_MULTIPART(object)); ++index) {
+        objects.push_back(g_mime_multipart_get_part(GMIME_MULTIPART(object), index));
+      }
+    }
+    has_attached_message |= GMIME_IS_MESSAGE_PART(object) != 0;
+  }
+  return has_attached_message && multipart_count != 0;
 }
 
 void record_damage(gint64 /*offset*/, GMimeParserWarning warning, const gchar* /*item*/,
@@ -267,7 +379,7 @@ Result<Email> read_email(std::string_view file_bytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the file is damaged, or is no e-mail: it does not start with header fields");
   }
-  if (is_damaged) {
+  if (is_damaged && !may_confine_damage(message.get(), file_bytes)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the file is damaged: the e-mail is truncated, or lacks the boundary of a part");
   }

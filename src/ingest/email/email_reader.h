@@ -14,7 +14,7 @@ struct EmailAttachment {
   // Valid UTF-8 without "/" and control characters, and unique within its e-mail. If the sender gave no name,
   // it is "attachment-N" with the extension of its media type.
   std::string name;
-  std::string bytes;  // Decoded. A text attachment is converted from its charset to UTF-8.
+  std::string bytes;  // Decoded. A text attachment is converted from its charset to UTF-8, if it can be.
 };
 
 struct Email {

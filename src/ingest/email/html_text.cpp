@@ -4,9 +4,13 @@
 #include <libxml/parserInternals.h>
 
 #include <algorithm>
+#include <charconv>
 #include <memory>
 #include <mutex>
 
+#include "common/text.h"
+#include "ingest/code_points.h"
+#include "ingest/docx/number_format.h"
 #include "ingest/file_limits.h"
 #include "ingest/splitting/punctuation.h"
 
@@ -18,23 +22,67 @@ bool is_any_of(std::string_view name, Words names) {
 }
 
 bool is_block(std::string_view name) {
-  return is_any_of(name, {"p", "div", "li", "dt", "dd", "blockquote", "pre", "hr", "table", "h1", "h2", "h3",
-                          "h4", "h5", "h6"});
+  return is_any_of(
+      name, {"address", "article", "aside",  "blockquote", "body",   "caption",   "center",   "dd",
+             "details", "dialog",  "dir",    "div",        "dl",     "dt",        "fieldset", "figcaption",
+             "figure",  "footer",  "form",   "h1",         "h2",     "h3",        "h4",       "h5",
+             "h6",      "header",  "hgroup", "hr",         "legend", "li",        "listing",  "main",
+             "menu",    "nav",     "ol",     "option",     "p",      "plaintext", "pre",      "search",
+             "section", "summary", "table",  "textarea",   "ul",     "xmp"});
 }
 
-bool is_invisible(std::string_view name) {
-  return is_any_of(name, {"style", "script", "title"});
+// attributes has names and values in turn, and ends with null.
+std::string_view find_attribute(const xmlChar** attributes, std::string_view name) {
+  for (; attributes != nullptr && attributes[0] != nullptr; attributes += 2) {
+    if (name == reinterpret_cast<const char*>(attributes[0]) && attributes[1] != nullptr) {
+      return reinterpret_cast<const char*>(attributes[1]);
+    }
+  }
+  return "";
 }
+
+// Removes what browsers take for a comment and libxml2 does not, such as "<![endif]>" and "<!-->".
+std::string remove_irregular_comments(std::string_view html) {
+  std::string result;
+  for (size_t offset = html.find("<!"); offset != std::string_view::npos; offset = html.find("<!")) {
+    result += html.substr(0, offset);
+    html.remove_prefix(offset);
+    const bool is_regular = html.starts_with("<!--") && !starts_with_any(html, {"<!-->", "<!--->"});
+    const std::string_view end = is_regular ? "-->" : ">";
+    const size_t size =
+        std::min(html.find(end), html.size() - std::min(html.size(), end.size())) + end.size();
+    result += is_regular ? html.substr(0, size) : "";
+    html.remove_prefix(std::min(size, html.size()));
+  }
+  return result.append(html);
+}
+
+// What an element's content inherits.
+struct HtmlStyle {
+  bool is_invisible = false;
+  bool is_struck = false;
+  bool is_superscript = false;
+  bool is_subscript = false;
+  size_t list_index = 0;  // In styles, of the innermost list.
+  std::string_view list_format = "none";
+  int next_number = 1;
+};
 
 // The parser reports the end of every element whose start it has reported.
 struct HtmlHandler {
-  void start_element(std::string_view name) {
-    if (++depth > kMaxElementDepth) {
+  void start_element(std::string_view name, const xmlChar** attributes) {
+    if (styles.size() > kMaxElementDepth) {
       is_too_deep = true;
       xmlStopParser(parser);
     }
-    invisible_depth += is_invisible(name) ? 1 : 0;
-    superscript_depth += name == "sup" ? 1 : 0;
+    flush_text();
+    HtmlStyle& style = styles.emplace_back(HtmlStyle(styles.back()));
+    const std::string_view css = find_attribute(attributes, "style");
+    style.is_invisible |= is_any_of(name, {"style", "script", "title"});
+    style.is_struck |=
+        is_any_of(name, {"s", "strike", "del"}) || css.find("line-through") != std::string_view::npos;
+    style.is_superscript |= name == "sup";
+    style.is_subscript |= name == "sub";
     if (name == "br") {
       builder.start_line();
     } else if (name == "tr") {
@@ -43,12 +91,43 @@ struct HtmlHandler {
     } else if (is_block(name)) {
       builder.start_paragraph();
     }
+    if (name == "ol" || name == "ul") {
+      style.list_index = styles.size() - 1;
+      style.list_format = name == "ol" ? get_list_format(find_attribute(attributes, "type"), css) : "none";
+      style.next_number = parse_item_number(find_attribute(attributes, "start"), 1);
+    } else if (HtmlStyle& list = styles[style.list_index];
+               name == "li" && list.list_format != "none" && !style.is_invisible) {
+      const int number = parse_item_number(find_attribute(attributes, "value"), list.next_number);
+      list.next_number = number + 1;
+      label = format_list_number(number, list.list_format) + ". ";
+    }
+  }
+
+  static std::string_view get_list_format(std::string_view type, std::string_view css) {
+    const auto has_value = [&](std::string_view value) {
+      return css.find("list-style") != std::string_view::npos && css.find(value) != std::string_view::npos;
+    };
+    if (type == "a" || has_value("lower-alpha") || has_value("lower-latin")) {
+      return "lowerLetter";
+    }
+    if (type == "A" || has_value("upper-alpha") || has_value("upper-latin")) {
+      return "upperLetter";
+    }
+    if (type == "i" || has_value("lower-roman")) {
+      return "lowerRoman";
+    }
+    return type == "I" || has_value("upper-roman") ? "upperRoman" : has_value("none") ? "none" : "decimal";
+  }
+
+  static int parse_item_number(std::string_view text, int default_number) {
+    const std::string_view digits = consume_digits(text, 6);
+    std::from_chars(digits.data(), digits.data() + digits.size(), default_number);
+    return default_number;
   }
 
   void end_element(std::string_view name) {
-    depth -= depth != 0 ? 1 : 0;
-    invisible_depth -= is_invisible(name) && invisible_depth != 0 ? 1 : 0;
-    superscript_depth -= name == "sup" && superscript_depth != 0 ? 1 : 0;
+    flush_text();
+    styles.resize(std::max<size_t>(styles.size() - 1, 1));
     if (name == "td" || name == "th") {
       builder.end_cell();
     } else if (name == "tr" && row_depth != 0) {
@@ -59,17 +138,36 @@ struct HtmlHandler {
     }
   }
 
-  void append_text(std::string_view text) const {
-    if (invisible_depth == 0) {
-      superscript_depth == 0 ? builder.append_text(text) : builder.append_superscript(text);
+  // The parser reports each character reference by itself. Those from 128 to 159 mean Windows-1252.
+  void add_characters(std::string_view characters) {
+    std::string_view rest = characters;
+    const int32_t code_point = rest.empty() ? 0 : consume_code_point(rest);
+    text += rest.empty() && code_point >= 0x80 ? encode_code_point(decode_windows_1252(code_point))
+                                               : std::string(characters);
+  }
+
+  void flush_text() {
+    const HtmlStyle& style = styles.back();
+    if (!style.is_invisible && !text.empty()) {
+      builder.append_text(is_blank(text) ? "" : std::exchange(label, {}));
+      if (style.is_struck) {
+        builder.append_struck_text(text);
+      } else if (style.is_superscript) {
+        builder.append_superscript(text);
+      } else if (style.is_subscript) {
+        builder.append_subscript(text);
+      } else {
+        builder.append_text(text);
+      }
     }
+    text.clear();
   }
 
   TextBuilder& builder;
   htmlParserCtxtPtr parser = nullptr;
-  size_t depth = 0;
-  size_t invisible_depth = 0;
-  size_t superscript_depth = 0;
+  std::vector<HtmlStyle> styles{HtmlStyle()};  // Of the document and the open elements.
+  std::string text;                            // Since the last tag.
+  std::string label;                           // Of a list item, until its text starts.
   size_t row_depth = 0;
   bool is_too_deep = false;
 };
@@ -89,20 +187,22 @@ Status append_html_text(std::string_view html, TextBuilder& builder) {
   HtmlHandler handler{builder, parser.get()};
   parser->_private = &handler;
   htmlSAXHandler& callbacks = *parser->sax = {};
-  callbacks.startElement = [](void* context, const xmlChar* name, const xmlChar**) {
-    get_handler(context).start_element(reinterpret_cast<const char*>(name));
+  callbacks.startElement = [](void* context, const xmlChar* name, const xmlChar** attributes) {
+    get_handler(context).start_element(reinterpret_cast<const char*>(name), attributes);
   };
   callbacks.endElement = [](void* context, const xmlChar* name) {
     get_handler(context).end_element(reinterpret_cast<const char*>(name));
   };
   callbacks.characters = [](void* context, const xmlChar* text, int size) {
-    get_handler(context).append_text({reinterpret_cast<const char*>(text), static_cast<size_t>(size)});
+    get_handler(context).add_characters({reinterpret_cast<const char*>(text), static_cast<size_t>(size)});
   };
   callbacks.ignorableWhitespace = callbacks.characters;
+  const std::string source = remove_irregular_comments(html);
   // Without the callbacks that build a tree, it returns none.
-  htmlCtxtReadMemory(parser.get(), html.data(), static_cast<int>(html.size()), nullptr, "UTF-8",
+  htmlCtxtReadMemory(parser.get(), source.data(), static_cast<int>(source.size()), nullptr, "UTF-8",
                      HTML_PARSE_RECOVER | HTML_PARSE_NOERROR | HTML_PARSE_NOWARNING | HTML_PARSE_NONET |
                          HTML_PARSE_IGNORE_ENC);
+  handler.flush_text();
   for (; handler.row_depth != 0; --handler.row_depth) {
     builder.end_row();
   }

@@ -30,14 +30,27 @@ Direction find_direction(std::string_view text) {
   return Direction::kNeutral;
 }
 
-// Numbers and Latin letters keep their order.
+bool is_digit_class(int bidi_class) {
+  return bidi_class == UTF8PROC_BIDI_CLASS_EN || bidi_class == UTF8PROC_BIDI_CLASS_AN;
+}
+
+// Numbers and Latin letters keep their order, with the separators within them and the signs beside them.
 std::string reverse_characters(std::string_view text) {
   std::vector<std::string_view> pieces;
+  int previous_class = UTF8PROC_BIDI_CLASS_ON;
   for (bool was_kept = false; !text.empty();) {
     const char* begin = text.data();
     const int bidi_class = get_bidi_class(consume_code_point(text));
-    const bool is_kept = bidi_class == UTF8PROC_BIDI_CLASS_L || bidi_class == UTF8PROC_BIDI_CLASS_EN ||
-                         bidi_class == UTF8PROC_BIDI_CLASS_AN;
+    std::string_view rest = text;
+    const int next_class =
+        rest.empty() ? int{UTF8PROC_BIDI_CLASS_ON} : get_bidi_class(consume_code_point(rest));
+    const bool is_separator = bidi_class == UTF8PROC_BIDI_CLASS_CS || bidi_class == UTF8PROC_BIDI_CLASS_ES;
+    const bool is_kept = bidi_class == UTF8PROC_BIDI_CLASS_L || is_digit_class(bidi_class) ||
+                         (is_separator && previous_class == next_class &&
+                          (is_digit_class(next_class) || next_class == UTF8PROC_BIDI_CLASS_L)) ||
+                         (bidi_class == UTF8PROC_BIDI_CLASS_ET &&
+                          (previous_class == UTF8PROC_BIDI_CLASS_EN || next_class == UTF8PROC_BIDI_CLASS_EN));
+    previous_class = bidi_class;
     if (std::exchange(was_kept, is_kept) && is_kept) {
       pieces.back() = {pieces.back().data(), text.data()};
     } else {
@@ -177,6 +190,14 @@ void reorder_opposite_runs(std::span<WordBox> words, bool is_page_mirrored) {
                             [&](const WordBox& word) { return find_direction(word.text) == page_direction; });
     while (!is_opposite(*std::prev(end))) {
       --end;
+    }
+    // A number to the right of a Latin word continues it, unless it starts the row, as a clause's does.
+    if (is_page_mirrored && begin - words.begin() > 1) {
+      const WordBox& number = *std::prev(begin);
+      if (std::ranges::all_of(number.text, absl::ascii_isdigit) &&
+          begin->box.left - number.box.right < number.box.get_height()) {
+        --begin;
+      }
     }
     const float edge_sum = begin->box.left + std::prev(end)->box.right;
     std::reverse(begin, end);

@@ -18,6 +18,7 @@ namespace {
 // Distances are fractions of the text's height, which is about 1.15 times its font size.
 constexpr float kMaxLetterGap = 0.08F;
 constexpr float kMaxSpacedLetterGap = 0.19F;
+constexpr float kMaxExpandedLetterGap = 0.5F;
 constexpr float kMinCellGap = 0.65F;
 constexpr float kMinIsolatedCellGap = 3;
 constexpr float kMinSuperscriptRise = 0.17F;
@@ -60,6 +61,15 @@ bool is_superscript_of(const PageBox& box, const PageBox& base) {
          box.top < base.top + kMinSuperscriptRise * base.get_height() / 2;
 }
 
+// order has for each word the index of the word to follow, and its own.
+void apply_word_order(std::vector<std::pair<size_t, size_t>>& order, std::vector<WordBox>& words) {
+  std::ranges::sort(order);
+  std::vector<WordBox> reordered;
+  std::ranges::transform(order, std::back_inserter(reordered),
+                         [&](const auto& entry) { return std::move(words[entry.second]); });
+  words = std::move(reordered);
+}
+
 // Browsers draw superscripts after all other text. Moves each directly after the word that it touches.
 void reorder_superscripts(std::vector<WordBox>& words) {
   constexpr size_t kMaxSuperscriptBytes = 4;
@@ -67,7 +77,7 @@ void reorder_superscripts(std::vector<WordBox>& words) {
   const auto get_right = [&](size_t index) { return words[index].box.right; };
   std::vector<size_t> by_right_edge(words.size());
   std::iota(by_right_edge.begin(), by_right_edge.end(), 0);
-  std::vector<std::pair<size_t, size_t>> order;  // The index of the word to follow, and the word's own.
+  std::vector<std::pair<size_t, size_t>> order;
   std::ranges::transform(by_right_edge, std::back_inserter(order),
                          [](size_t index) { return std::pair(index, index); });
   std::ranges::sort(by_right_edge, {}, get_right);
@@ -92,11 +102,41 @@ void reorder_superscripts(std::vector<WordBox>& words) {
     }
   }
   if (has_moved) {
-    std::ranges::sort(order);
-    std::vector<WordBox> reordered;
-    std::ranges::transform(order, std::back_inserter(reordered),
-                           [&](const auto& entry) { return std::move(words[entry.second]); });
-    words = std::move(reordered);
+    apply_word_order(order, words);
+  }
+}
+
+// The values of a form are drawn after its text. Moves each word into the gap that an earlier row has for it,
+// or behind the value's previous word.
+void reorder_form_values(std::vector<WordBox>& words) {
+  constexpr size_t kMaxGapCount = 256;
+  constexpr float kMaxValueDistance = 1.5F;
+  std::vector<size_t> gap_indexes;  // Of the word before each gap.
+  std::vector<std::pair<size_t, size_t>> order;
+  bool has_moved = false;
+  for (size_t index = 0; index < words.size(); ++index) {
+    const PageBox& box = words[index].box;
+    const float height = box.get_height();
+    const bool continues_row =
+        index != 0 && is_on_same_row(words[index - 1].box, box) && box.left > words[index - 1].box.left;
+    const auto fits_gap = [&](size_t gap_index) {
+      const PageBox& before = words[gap_index].box;
+      const bool follows_value = continues_row && order.back().first == gap_index;
+      return is_on_same_row(before, box) && height < 1.5F * before.get_height() &&
+             box.left > before.right - height / 5 && box.right < words[gap_index + 1].box.left + height / 5 &&
+             (follows_value || (!continues_row && box.left < before.right + kMaxValueDistance * height));
+    };
+    const auto gap = std::ranges::find_if(gap_indexes, fits_gap);
+    const bool is_value = gap != gap_indexes.end();
+    order.emplace_back(is_value ? *gap : index, index);
+    has_moved |= is_value;
+    if (!is_value && continues_row && order[index - 1].first == index - 1 &&
+        box.left - words[index - 1].box.right > height && gap_indexes.size() < kMaxGapCount) {
+      gap_indexes.push_back(index - 1);
+    }
+  }
+  if (has_moved) {
+    apply_word_order(order, words);
   }
 }
 
@@ -106,6 +146,11 @@ std::vector<Row> group_rows(std::span<WordBox> words, bool is_mirrored) {
     auto end = std::next(begin);
     // A superscript may be above the word after it, and a large initial beside several rows.
     for (PageBox reference = begin->box; end != words.end() && is_on_same_row(reference, end->box); ++end) {
+      // Staggered columns lead down to the next row in small steps.
+      if (!is_on_same_row(begin->box, end->box) && end->box.top > begin->box.top &&
+          end->box.right < std::prev(end)->box.left && end->box.left < begin->box.right) {
+        break;
+      }
       const bool is_raised = end->box.get_height() < reference.get_height() &&
                              end->box.bottom < reference.bottom && end->text.size() < 4;
       reference = is_raised ? reference : end->box;
@@ -247,15 +292,28 @@ float measure_letter_gap(std::span<const WordBox> words, float height) {
   }
   // Single letters and digits with only spaces between them are a list.
   const float gap = measure_space_width({.words = words});
-  return gap < kMaxSpacedLetterGap * height ? std::max(kMaxLetterGap * height, gap + height / 20)
-                                            : kMaxLetterGap * height;
+  // Expanded text has wider gaps between its words, and a list has none.
+  const auto is_word_gap = [&](const WordBox& previous, const WordBox& word) {
+    return word.box.left - previous.box.right > gap + height / 5;
+  };
+  const auto is_digit = [](const WordBox& word) { return absl::ascii_isdigit(word.text.front()); };
+  const bool is_expanded =
+      gap < kMaxExpandedLetterGap * height && std::ranges::adjacent_find(words, is_word_gap) != words.end() &&
+      letter_count == words.size() && std::cmp_less(std::ranges::count_if(words, is_digit) * 2, words.size());
+  return gap < kMaxSpacedLetterGap * height || is_expanded
+             ? std::max(kMaxLetterGap * height, gap + height / 20)
+             : kMaxLetterGap * height;
 }
 
 // Between two words of one size on one baseline, Poppler has seen a space, however narrow it is.
 bool is_same_word(const WordBox& previous, const WordBox& word, float letter_gap) {
   const float gap = word.box.left - previous.box.right;
   const bool has_same_font = previous.box.top == word.box.top && previous.box.bottom == word.box.bottom;
-  return gap < letter_gap &&
+  // An accent may be drawn over its letter, whereas a word over another one is an annotation.
+  const bool is_overlaid =
+      gap < -std::max(word.box.get_height(), std::min(previous.box.get_width(), word.box.get_width())) / 2 &&
+      !is_single_character(previous) && !is_single_character(word);
+  return gap < letter_gap && !is_overlaid &&
          (!has_same_font || gap < 0 || is_single_character(previous) || is_single_character(word));
 }
 
@@ -321,6 +379,7 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
   page.height = words.height;
   const bool is_mirrored = mirror_right_to_left_page(words);
   reorder_superscripts(words.words);
+  reorder_form_values(words.words);
   const std::vector<Row> rows = group_rows(words.words, is_mirrored);
   for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
     const Row& row = rows[row_index];

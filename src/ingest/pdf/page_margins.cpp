@@ -288,6 +288,24 @@ class EdgeAnalysis {
   float text_distance_ = 0;  // From the edge to the nearest row of text on any page.
 };
 
+// Whether the rows from both edges are all of the page, and have more text than the legend of a scan.
+bool is_repeated_page(const PdfPage& page, std::span<const std::span<const EdgeRow>> margin_rows) {
+  constexpr size_t kMinTextBytes = 64;
+  absl::flat_hash_set<size_t> line_indexes;
+  size_t inner_row_count = 0;
+  size_t inner_bytes = 0;
+  for (const std::span<const EdgeRow> rows : margin_rows) {
+    for (const EdgeRow& row : rows) {
+      if (!row.is_in_edge_zone && !line_indexes.contains(row.line_indexes.front())) {
+        ++inner_row_count;
+        inner_bytes += row.text.size();
+      }
+      line_indexes.insert(row.line_indexes.begin(), row.line_indexes.end());
+    }
+  }
+  return line_indexes.size() == page.lines.size() && inner_row_count > 1 && inner_bytes >= kMinTextBytes;
+}
+
 // A watermark is a very large line that the next or the previous page has too.
 void extract_watermarks(std::span<PdfPage> pages) {
   constexpr float kMinHeightRatio = 3;
@@ -321,9 +339,16 @@ void extract_margins(std::span<PdfPage> pages) {
   absl::flat_hash_set<std::string> kept_texts{""};
   for (size_t page_index = 0; page_index < pages.size(); ++page_index) {
     PdfPage& page = pages[page_index];
+    std::array margin_rows{analyses[kTop].get_margin_rows(page_index),
+                           analyses[kBottom].get_margin_rows(page_index)};
+    if (is_repeated_page(page, margin_rows)) {
+      for (std::span<const EdgeRow>& rows : margin_rows) {
+        rows = {rows.begin(), std::ranges::find(rows, false, &EdgeRow::is_in_edge_zone)};
+      }
+    }
     for (const Edge edge : {kTop, kBottom}) {
       std::string margin;
-      const std::span<const EdgeRow> rows = analyses[edge].get_margin_rows(page_index);
+      const std::span<const EdgeRow> rows = margin_rows[edge];
       for (size_t index = 0; index < rows.size(); ++index) {
         const EdgeRow& row = rows[edge == kTop ? index : rows.size() - 1 - index];
         const bool is_new = !row.is_recurring || kept_texts.insert(remove_page_numbers(row)).second;

@@ -15,6 +15,7 @@
 
 #include "common/text.h"
 #include "ingest/file_limits.h"
+#include "ingest/pdf/pdf_catalog.h"
 #include "ingest/pdf/stream_checksums.h"
 
 namespace driftless {
@@ -130,7 +131,19 @@ Result<std::string> convert_to_word_boxes(std::string_view pdf_bytes) {
       end == std::string_view::npos || pdf_bytes.find(" obj", end) != std::string_view::npos) {
     return make_error(ErrorCode::kInvalidArgument, "the file is damaged: it is truncated before its %%EOF");
   }
-  DRIFTLESS_RETURN_IF_ERROR(check_stream_checksums(pdf_bytes));
+  PdfCatalog catalog;
+  catalog.read_objects(pdf_bytes);
+  DRIFTLESS_RETURN_IF_ERROR(
+      check_stream_checksums(pdf_bytes, [&](std::string_view objects) { catalog.read_objects(objects); }));
+  if (catalog.has_collection && catalog.has_embedded_files) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the file is a portfolio of other files: extract them, for example with `pdfdetach -saveall`");
+  }
+  if (catalog.is_dynamic_form) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the file is a dynamic XFA form, whose pages have no text: print it to a PDF file");
+  }
   const StandardStreams streams{create_memory_file(), create_memory_file(), create_memory_file()};
   if (std::ranges::any_of(streams, std::logical_not()) ||
       std::fwrite(pdf_bytes.data(), 1, pdf_bytes.size(), streams[STDIN_FILENO].get()) != pdf_bytes.size() ||

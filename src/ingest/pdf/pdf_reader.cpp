@@ -12,11 +12,18 @@
 namespace driftless {
 namespace {
 
+// Where a service stamps a scan, in points from its top or bottom.
+constexpr float kStampZone = 40;
+
 // A font without a mapping to Unicode gives private characters, symbols and replacement characters.
 bool has_readable_text(const PdfPage& page) {
   size_t readable_count = 0;
   size_t unmapped_count = 0;
   for (const PdfLine& line : page.lines) {
+    if (std::min(line.box.get_middle(), page.height - line.box.get_middle()) < kStampZone &&
+        line.box.get_middle() < page.height) {
+      continue;
+    }
     for (std::string_view rest = line.text; !rest.empty();) {
       const int32_t code_point = consume_code_point(rest);
       const utf8proc_category_t category = utf8proc_category(code_point);

@@ -5,6 +5,7 @@
 #include <zlib.h>
 
 #include <algorithm>
+#include <string>
 #include <vector>
 
 #include "ingest/file_limits.h"
@@ -13,6 +14,7 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxDictionaryBytes = 1024;
+constexpr size_t kMaxObjectStreamBytes = size_t{16} << 20;
 constexpr std::string_view kPdfWhiteSpace = " \t\r\n";
 
 bool has_text(std::string_view bytes, std::string_view text) {
@@ -37,7 +39,8 @@ bool is_checked_stream(std::string_view before) {
 
 }  // namespace
 
-Status check_stream_checksums(std::string_view pdf_bytes) {
+Status check_stream_checksums(std::string_view pdf_bytes,
+                              absl::FunctionRef<void(std::string_view)> visit_objects) {
   if (has_text(pdf_bytes, "/Encrypt")) {
     return {};
   }
@@ -58,13 +61,21 @@ Status check_stream_checksums(std::string_view pdf_bytes) {
     inflateReset(&stream);
     stream.next_in = reinterpret_cast<const Bytef*>(data.data());
     stream.avail_in = data.size();
+    const size_t dictionary_size = std::min(offset, kMaxDictionaryBytes);
+    const std::string_view dictionary = pdf_bytes.substr(offset - dictionary_size, dictionary_size);
+    const bool has_objects = has_text(dictionary.substr(dictionary.rfind("obj")), "/ObjStm");
+    std::string objects;
     int result = Z_OK;
     while (result == Z_OK && unpacked_bytes <= kMaxConverterMemoryBytes) {
       stream.next_out = output.data();
       stream.avail_out = output.size();
       result = inflate(&stream, Z_NO_FLUSH);
       unpacked_bytes += output.size() - stream.avail_out;
+      if (has_objects && objects.size() < kMaxObjectStreamBytes) {
+        objects.append(output.begin(), output.end() - stream.avail_out);
+      }
     }
+    visit_objects(objects);
     // Z_BUF_ERROR is no proof of damage, since some writers omit the checksum.
     if (result == Z_DATA_ERROR) {
       return make_error(ErrorCode::kInvalidArgument,

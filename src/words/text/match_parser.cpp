@@ -44,6 +44,37 @@ bool has_foreign_syntax(std::string_view word) {
   return false;
 }
 
+// True for "rent,OR,due". A hyphen is no such separator, as in "DO-NOT-CALL".
+bool has_enclosed_connector(std::string_view word) {
+  while (!word.empty()) {
+    const auto is_separator = [](char byte) {
+      return absl::ascii_iscntrl(byte) ||
+             (absl::ascii_ispunct(byte) && byte != '-' && byte != '!' && byte != '*');
+    };
+    const std::string_view part(word.begin(), std::ranges::find_if(word, is_separator));
+    if (part == "AND" || part == "OR" || part == "NOT") {
+      return true;
+    }
+    word.remove_prefix(std::min(part.size() + 1, word.size()));
+  }
+  return false;
+}
+
+// Returns the offset of a root mark that punctuation separates from its word, as in "rent.!".
+size_t find_detached_root_mark(std::string_view phrase) {
+  bool is_after_word = false;
+  for (std::string_view rest = phrase; !rest.empty();) {
+    const size_t offset = phrase.size() - rest.size();
+    const int32_t character = consume_code_point(rest);
+    if ((character == '!' || character == '*') && is_after_word) {
+      return offset;
+    }
+    is_after_word = is_word_character(character) ||
+                    (is_after_word && !is_blank(phrase.substr(offset, phrase.size() - rest.size() - offset)));
+  }
+  return std::string_view::npos;
+}
+
 // Returns a character that an unquoted word may not have, since it may be meant as a quotation mark, an
 // operator or a space. word has at least one character.
 std::optional<char32_t> find_unexpected_character(std::string_view word) {
@@ -100,7 +131,7 @@ class ExpressionBuilder {
       return report_error(word.data(),
                           fmt::format("U+{:04X} is no operator: {}", uint32_t{*character}, kAdvice));
     }
-    return !has_foreign_syntax(word) || report_error(word.data(), kAdvice);
+    return (!has_foreign_syntax(word) && !has_enclosed_connector(word)) || report_error(word.data(), kAdvice);
   }
 
   bool add_phrase(std::string_view text) {
@@ -115,6 +146,10 @@ class ExpressionBuilder {
         return report_error(
             part->data(),
             "the operators are AND, OR, NOT and /N outside quotation marks, and ! or * after a root");
+      }
+      if (const size_t offset = find_detached_root_mark(words); offset != std::string_view::npos) {
+        return report_error(words.data() + offset,
+                            "write ! or * directly after a letter or digit of the root");
       }
       phrase.MergeFrom(tokenize_phrase(words));
       if (mark != std::string_view::npos && !phrase.words().empty()) {

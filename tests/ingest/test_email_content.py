@@ -1,0 +1,116 @@
+"""An e-mail's body is decoded as a mail program shows it, and no attachment can refuse it."""
+
+import base64
+
+import pytest
+
+pytestmark = pytest.mark.xdist_group("email_content")
+
+BODY = b"Content-Type: text/plain\n\nWe accept."
+HTML, FLOWED = "text/html", "text/plain; format=flowed; delsp=yes"
+
+
+def make_part(content_type, content, headers=""):
+    return f"Content-Type: {content_type}\n{headers}\n".encode() + content
+
+
+def make_multipart(subtype, *parts):
+    content = b"".join(b"--outer\n" + part + b"\n" for part in parts) + b"--outer--\n"
+    return make_part(f"multipart/{subtype}; boundary=outer", content)
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "offer.eml"
+
+
+@pytest.fixture
+def load_part(cluster, read_document, path):
+    """Returns the text after the header fields, and the diagnostics."""
+
+    def load(part):
+        path.write_bytes(b"Subject: Offer\n" + part)
+        diagnostics = cluster.run_command("load", "--documents", path, check=False).stderr
+        return "\n\n".join(read_document(path).texts).removeprefix("Subject: Offer").strip(), diagnostics
+
+    return load
+
+
+@pytest.mark.parametrize(
+    ("label", "encoding", "text"),
+    [
+        ("Shift_JIS", "cp932", "①契約"),
+        ("ks_c_5601-1987", "cp949", "똠방 계약"),
+        ("gb2312", "gbk", "朱镕基"),
+        ("iso-8859-9", "cp1254", "€500"),
+    ],
+)
+def test_charset_includes_its_windows_extension(load_file, path, label, encoding, text):
+    word = f"=?{label}?B?{base64.b64encode(text.encode(encoding)).decode()}?="
+    headers = f"Subject: {word}\n {word}\nCc: a@example.com\nCc: b@example.com\n"
+    path.write_bytes(make_part(f"text/plain; charset={label}", text.encode(encoding), headers))
+    expected_text = f"Subject: {text}{text}\nCc: a@example.com\nCc: b@example.com\n\n{text}"
+    assert "\n\n".join(load_file(path).texts) == expected_text
+
+
+@pytest.mark.parametrize(
+    ("content_type", "content", "expected_text"),
+    [
+        ("text/plain; charset=iso-2022-jp", "\x1b$B-!7@Ls\x1b(B", "①契約"),
+        (HTML, "<p>Buyer&#146;s &#128;5</p>", "Buyer’s €5"),
+        (HTML, "<p><![if !supportLists]>(a) <![endif]>pay<!--> now<!-- > x --></p>", "(a) pay now"),
+        (HTML, "<center>Seller</center><section>Buyer</section>pays", "Seller\n\nBuyer\n\npays"),
+        (HTML, "<p>It is <s>thirty</s><u>sixty</u> days.</p>", "It is sixty days.\n\nthirty"),
+        (HTML, "<p>66 <sup>2</sup>/<sub>3</sub> <sup>r&eacute;s</sup></p>", "66 2/3 rés"),
+        (HTML, "<ol start=4><li><p>pay<ol type=a><li>now</ol><li>go</ol>", "4. pay\n\na. now\n\n5. go"),
+        (FLOWED, "> We indem \n> nify \nYou do  \n so.", "> We indemnify\nYou do so."),
+    ],
+)
+def test_body_has_the_text_that_it_shows(load_part, content_type, content, expected_text):
+    assert load_part(make_part(content_type, content.encode()))[0] == expected_text
+
+
+def test_alternative_with_only_a_byte_order_mark_is_empty(load_part):
+    parts = [make_part("text/plain", "\ufeff\n".encode()), make_part(HTML, b"<p>We accept.")]
+    assert load_part(make_multipart("alternative", *parts))[0] == "We accept."
+
+
+def test_base64_continues_after_its_padding(load_part):
+    chunks = b"".join(map(base64.encodebytes, [b"We a", b"ccept", b"."]))
+    assert (
+        load_part(make_part("text/plain", chunks, "Content-Transfer-Encoding: base64\n"))[0] == "We accept."
+    )
+
+
+def test_later_message_of_a_mailbox_is_an_attachment(load_part, read_document, path):
+    later = b"\nFrom ann@example.com Mon Jan  1 00:00:00 2024\nSubject: Re\n\nWe revoke.\n"
+    assert load_part(make_multipart("mixed", BODY) + later)[0] == "We accept."
+    assert read_document(f"{path}/attachment-1.eml").has_phrase("we revoke")
+
+
+@pytest.mark.parametrize(
+    ("name", "content_type", "content", "disposition"),
+    [
+        ("fees.csv", "text/csv; charset=utf-8", b"M\xfcller", "attachment"),
+        ("note.txt", "text/plain; charset=utf-8", b"M\xfcller", "attachment"),
+        ("lease.pdf.p7m", "application/pkcs7-mime", b"0", "attachment"),
+        (
+            "cut.eml",
+            "message/rfc822",
+            b"Subject: Old\n" + make_part("multipart/mixed; boundary=b", b"--b\n\nIt en"),
+            "attachment",
+        ),
+        ("page.jpg", "image/jpeg\nContent-ID: <1@phone>", b"0", "inline"),
+    ],
+)
+def test_unreadable_attachment_is_named_and_the_body_is_loaded(
+    load_part, name, content_type, content, disposition
+):
+    attachment = make_part(content_type, content, f"Content-Disposition: {disposition}; filename={name}\n")
+    text, diagnostics = load_part(make_multipart("mixed", BODY, attachment))
+    assert text == "We accept." and name in diagnostics
+
+
+def test_inline_pgp_message_is_refused(load_refused_file, path):
+    path.write_text("Subject: Offer\n\n-----BEGIN PGP MESSAGE-----\n\nhQEMA5x1\n-----END PGP MESSAGE-----\n")
+    assert "encrypted" in load_refused_file(path)
