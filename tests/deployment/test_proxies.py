@@ -216,6 +216,20 @@ def test_nginx_moves_searches_away_from_a_dead_gateway(nginx, secured, gateway_l
     assert all(client.search("notice")["hits"] for _ in range(4))
 
 
+def test_nginx_uses_a_gateway_that_has_returned_while_all_are_marked_as_failed(nginx, secured, gateway_links):
+    client = connect_to_proxy(secured)
+    for link in gateway_links:
+        link.is_disconnected = True
+    assert [client.send_request("GET", "/v1/cluster").status for _ in range(6)] == [502] * 6
+    gateway_links[0].is_disconnected = False
+    assert all(client.search("notice")["hits"] for _ in range(4))
+
+
+def test_nginx_accepts_a_header_as_long_as_a_token_with_many_groups(nginx, secured):
+    response = connect_to_proxy(secured).send_request("GET", "/v1/cluster", None, {"X-Padding": "x" * 30_000})
+    assert response.status == 200
+
+
 def test_nginx_avoids_a_paused_gateway(nginx, secured, gateway_links):
     held_requests, is_resumed = [], threading.Event()
 
