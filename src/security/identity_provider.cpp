@@ -115,6 +115,10 @@ Result<ProviderEndpoints> IdentityProvider::get_endpoints() const {
 
 Status IdentityProvider::check_last_fetch() const {
   const MutexLock lock(mutex_);
+  if (last_fetch_ && skipped_waiter_count_ != 0) {
+    return make_error(ErrorCode::kUnavailable, "over {} requests wait for the keys of the OIDC provider",
+                      kMaxWaiterCount);
+  }
   return last_fetch_;
 }
 
@@ -144,6 +148,7 @@ Result<std::shared_ptr<const KeyGrant>> IdentityProvider::authenticate_token(std
 void IdentityProvider::request_keys(Callback<void()> on_done) {
   MutexLock lock(mutex_);
   if (is_stopped_ || waiters_.size() >= kMaxWaiterCount) {
+    ++skipped_waiter_count_;
     lock.unlock();
     on_done();
     return;
@@ -188,6 +193,7 @@ void IdentityProvider::follow_keys() {
   for (bool is_last_round = false; !is_last_round;) {
     is_last_round = is_stopped_;
     std::vector<Callback<void()>> waiters = std::exchange(waiters_, {});
+    const size_t skipped_waiter_count = skipped_waiter_count_;
     const Status previous = last_fetch_;
     lock.unlock();
     const Status status = is_last_round ? previous : fetch_keys().map_error([](const Error& error) {
@@ -199,6 +205,7 @@ void IdentityProvider::follow_keys() {
     }
     lock.lock();
     last_fetch_ = status;
+    skipped_waiter_count_ -= skipped_waiter_count;
     lock.unlock();
     for (Callback<void()>& on_done : waiters) {
       on_done();

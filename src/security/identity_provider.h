@@ -33,9 +33,10 @@ class IdentityProvider {
 
   // The grant's name is the user's principal. Fails with kNotFound if other keys may verify the token.
   [[nodiscard]] Result<std::shared_ptr<const KeyGrant>> authenticate_token(std::string_view token);
-  // Returns the error of the last fetch.
+  // Returns the error of the last fetch, or an error while a fetch is due for which a caller could not wait.
   [[nodiscard]] Status check_last_fetch() const;
   // on_done runs on any thread, after a fetch that begins later. Fetches are at least a second apart.
+  // If too many callbacks wait, it runs at once.
   void request_keys(Callback<void()> on_done);
 
   // Runs the waiting callbacks.
@@ -62,6 +63,8 @@ class IdentityProvider {
   // Under keys_, by the token's SHA-256.
   absl::flat_hash_map<std::string, VerifiedToken> verified_tokens_ GUARDED_BY(mutex_);
   std::vector<Callback<void()>> waiters_ GUARDED_BY(mutex_);
+  // The calls of request_keys() that could not wait, and that no completed fetch began after.
+  size_t skipped_waiter_count_ GUARDED_BY(mutex_) = 0;
   std::thread thread_;
 };
 

@@ -1,7 +1,12 @@
 """A gateway accepts the tokens of one OpenID Connect provider."""
 
 import base64
+import contextlib
+import http.client
 import json
+import resource
+import selectors
+import signal
 import time
 from types import SimpleNamespace
 
@@ -141,6 +146,35 @@ def test_first_token_of_a_new_key_is_accepted_and_retires_the_old_key(firm):
     large_request = ("POST", "/v1/count", b"{}" + b" " * 100_000)
     wait_until(lambda: new_client.send_request(*large_request).status == 200, "a large request is accepted")
     old_client.send_request(*COUNT).expect_error(401)
+
+
+def test_no_valid_token_gets_a_401_while_many_requests_wait_for_new_keys(firm):
+    provider, address = firm.provider, firm.cluster.urls[0].removeprefix("http://")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with contextlib.ExitStack() as stack:
+        connections = [
+            stack.enter_context(contextlib.closing(http.client.HTTPConnection(address, timeout=60)))
+            for _ in range(1100)
+        ]
+        for connection in connections:
+            connection.connect()
+        provider.replace_keys([generate_key("crowded"), *provider.keys])
+        headers = {"Authorization": f"Bearer {provider.sign_token()}"}
+        provider.process.send_signal(signal.SIGSTOP)
+        try:
+            for connection in connections:
+                connection.request("GET", "/v1/schema", headers=headers)
+            with (
+                selectors.DefaultSelector() as selector
+            ):  # At least one request is beyond the limit of waiters.
+                for connection in connections:
+                    selector.register(connection.sock, selectors.EVENT_READ)
+                selector.select(60)
+        finally:
+            provider.process.send_signal(signal.SIGCONT)
+        assert {connection.getresponse().status for connection in connections} <= {200, 429, 503}
+    stranger = firm.connect(provider.sign_token(generate_key("unpublished")))
+    wait_until(lambda: stranger.send_request(*COUNT).status == 401, "an invalid token gets a 401 again")
 
 
 def test_known_keys_serve_while_the_provider_is_down(firm):
