@@ -190,7 +190,8 @@ Result<std::string> format_alternative_names(const std::vector<std::string>& hos
   return names;
 }
 
-// A mistyped authority directory would otherwise give a machine a certificate that no other one trusts.
+}  // namespace
+
 Status check_same_authority(const CertificateRequest& request) {
   const fs::path trusted_path = request.output_directory / kAuthorityCertificateFile;
   const Handle<X509> trusted = read_certificate(trusted_path);
@@ -203,8 +204,6 @@ Status check_same_authority(const CertificateRequest& request) {
   }
   return {};
 }
-
-}  // namespace
 
 Status issue_certificate(const CertificateRequest& request) {
   const auto alternative_names = format_alternative_names(request.hosts);

@@ -26,6 +26,10 @@ struct CertificateRequest {
 
 [[nodiscard]] Status issue_certificate(const CertificateRequest& request);
 
+// One of its checks, which changes no file. A mistyped authority directory would otherwise give a machine a
+// certificate that no other one trusts.
+[[nodiscard]] Status check_same_authority(const CertificateRequest& request);
+
 // Adds the certificates to the revocation list in authority_directory. Changes nothing if one of them is not
 // of that authority.
 [[nodiscard]] Status revoke_certificates(const std::filesystem::path& authority_directory,

@@ -5,6 +5,7 @@
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
 #include "cli/commands.h"
+#include "cli/servers/directory_lock.h"
 #include "cli/standard_streams.h"
 #include "common/json.h"
 #include "query/filter.h"
@@ -148,15 +149,25 @@ void add_key_commands(CLI::App& app) {
   });
 }
 
+// Concurrent commands would each create an authority, or overwrite each other's revocation list.
+Result<DirectoryLock> lock_authority(const std::filesystem::path& directory) {
+  std::filesystem::create_directories(directory);  // With the usual permissions: others may read ca.crt.
+  return DirectoryLock::acquire(directory, std::chrono::minutes(1));
+}
+
 void add_revoke_certificate_command(CLI::App& group) {
   const auto authority_directory = std::make_shared<std::filesystem::path>();
   const auto certificate_paths = std::make_shared<std::vector<std::filesystem::path>>();
   CLI::App& revoke = *group.add_subcommand("revoke", "Add certificates to the authority's revocation list");
-  revoke.add_option("--authority", *authority_directory, "Directory of the authority")->required();
+  revoke.add_option("--authority", *authority_directory, "Directory of the authority")
+      ->required()
+      ->check(CLI::ExistingDirectory);
   revoke.add_option("files", *certificate_paths, "Certificates, such as those in the authority's issued/")
       ->required();
   revoke.callback([authority_directory, certificate_paths] {
-    exit_on_error(revoke_certificates(*authority_directory, *certificate_paths));
+    exit_on_error(lock_authority(*authority_directory).and_then([&](const DirectoryLock& /*lock*/) {
+      return revoke_certificates(*authority_directory, *certificate_paths);
+    }));
     fmt::print("Copy {} into the TLS directory of every machine. Until then, that machine accepts them.\n",
                (*authority_directory / kRevocationListFile).string());
   });
@@ -177,7 +188,12 @@ void add_certificate_commands(CLI::App& app) {
       ->capture_default_str();
   create.add_flag("--metrics-only", request->is_metrics_only,
                   "Create metrics.crt and metrics.key, with which Prometheus can read nothing but metrics");
-  create.callback([request] { exit_on_error(issue_certificate(*request)); });
+  create.callback([request] {
+    exit_on_error(check_same_authority(*request));  // The lock would create a mistyped directory.
+    exit_on_error(lock_authority(request->authority_directory).and_then([&](const DirectoryLock& /*lock*/) {
+      return issue_certificate(*request);
+    }));
+  });
   add_revoke_certificate_command(group);
 }
 
