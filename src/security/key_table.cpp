@@ -19,7 +19,7 @@ uint64_t compute_voters_digest(const proto::KeyVoters& voters) {
 
 uint64_t compute_key_digest(const proto::ApiKey& key) {
   return hash_bytes(key.name() + key.secret_sha256() + (key.disabled_reason().empty() ? "" : "disabled"),
-                    2 * key.value_rules() + (key.is_revoked() ? 1 : 0));
+                    2 * (key.generation() + key.value_rules()) + (key.is_revoked() ? 1 : 0));
 }
 
 // Of two records of one key, the one with the greater rank replaces the other.
@@ -175,6 +175,9 @@ bool KeyTable::lacks_change(const proto::ApiKey& key) const {
   if (known == keys_.end()) {
     return true;
   }
+  if (known->second.generation() != key.generation()) {
+    return key.generation() > known->second.generation();
+  }
   // A name has two secrets only if etcd lost a key before it was acknowledged, and the name was used again.
   if (known->second.secret_sha256() != key.secret_sha256()) {
     return key.revision() > known->second.revision();
@@ -202,6 +205,20 @@ std::vector<proto::ApiKey> KeyTable::plan_value_rules(uint32_t value_rules) cons
     if (lacks_value_rules(key) && keys.size() < kMaxImportedKeyCount) {
       keys.emplace_back(key).set_value_rules(value_rules);
       keys.back().set_format_version(kApiKeyFormatVersion);
+    }
+  }
+  keys.resize(keys.empty() ? 0 : count_keys_of_next_import(keys));
+  return keys;
+}
+
+std::vector<proto::ApiKey> KeyTable::plan_generation_revocations() const {
+  if (unrevoked_key_count_ == grants_by_secret_hash_.size()) {
+    return {};
+  }
+  std::vector<proto::ApiKey> keys;
+  for (const auto& [name, key] : keys_) {
+    if (!key.is_revoked() && key.generation() < generation_ && keys.size() < kMaxImportedKeyCount) {
+      keys.emplace_back(key).set_is_revoked(true);
     }
   }
   keys.resize(keys.empty() ? 0 : count_keys_of_next_import(keys));
@@ -344,15 +361,23 @@ bool KeyTable::store_key(const proto::ApiKey& key) {
   if (!is_new) {
     digest_ ^= compute_key_digest(entry->second);
     legacy_wall_count_ -= needs_wall_conversion(entry->second) ? 1 : 0;
-    const auto previous = grants_by_secret_hash_.extract(entry->second.secret_sha256());
-    have_walls_changed = previous && previous.mapped()->viewer->key_wall;
+    unrevoked_key_count_ -= entry->second.is_revoked() ? 0 : 1;
+    if (entry->second.generation() == generation_) {
+      const auto previous = grants_by_secret_hash_.extract(entry->second.secret_sha256());
+      have_walls_changed = previous && previous.mapped()->viewer->key_wall;
+    }
     records_by_revision_.erase({entry->second.revision(), false, key.name()});
   }
   entry->second = key;
   records_by_revision_.insert({key.revision(), false, key.name()});
   digest_ ^= compute_key_digest(key);
   legacy_wall_count_ += needs_wall_conversion(key) ? 1 : 0;
-  if (!key.is_revoked()) {
+  unrevoked_key_count_ += key.is_revoked() ? 0 : 1;
+  if (key.generation() > generation_) {
+    generation_ = key.generation();
+    have_walls_changed |= !std::exchange(grants_by_secret_hash_, {}).empty();
+  }
+  if (!key.is_revoked() && key.generation() == generation_) {
     auto viewer = std::make_shared<Viewer>(
         Viewer{{std::string(kKeyPrincipal) + key.name()}, key.role() == proto::KEY_ROLE_ADMIN});
     for (const std::string& group : key.groups()) {

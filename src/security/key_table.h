@@ -60,6 +60,8 @@ class KeyTable {
   const std::map<std::string, proto::ApiKey>& get_keys() const { return keys_; }
   // Whether some key has needs_wall_conversion().
   bool has_legacy_walls() const { return legacy_wall_count_ != 0; }
+  // The highest ApiKey.generation.
+  uint64_t get_generation() const { return generation_; }
   const proto::KeyVoters& get_voters() const { return voters_; }
   // Whether it has ever had a wall of either kind.
   bool has_walls() const { return !wall_table_.is_empty(); }
@@ -83,6 +85,9 @@ class KeyTable {
   // Returns the records that give value_rules to the next keys that lack them, within the limits of one
   // import. Zero gives none.
   std::vector<proto::ApiKey> plan_value_rules(uint32_t value_rules) const;
+
+  // Returns the records that revoke the next keys of earlier generations, within the limits of one import.
+  std::vector<proto::ApiKey> plan_generation_revocations() const;
 
   // Whether key is a creation, a revocation, a conversion or a result of plan_value_rules that this table
   // does not have.
@@ -122,7 +127,9 @@ class KeyTable {
 
   uint64_t revision_ = 0;
   uint64_t digest_ = 0;  // Without the walls.
+  uint64_t generation_ = 0;
   size_t legacy_wall_count_ = 0;
+  size_t unrevoked_key_count_ = 0;
   std::map<std::string, proto::ApiKey> keys_;
   absl::flat_hash_map<std::string, std::shared_ptr<const KeyGrant>> grants_by_secret_hash_;
   proto::KeyVoters voters_;

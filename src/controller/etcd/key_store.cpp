@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "access/wall_definition.h"
+#include "common/cluster_version.h"
 #include "common/random_id.h"
 #include "common/unknown_fields.h"
 #include "controller/etcd/record_format.h"
@@ -74,6 +75,10 @@ Result<proto::KeyTableUpdate> KeyStore::handle_request(const proto::KeyTableRequ
   }
   DRIFTLESS_RETURN_IF_ERROR(recover_lost_records(request.known_records()));
   period_.record_request(request);
+  // A restore of etcd has brought back keys that an operator had deleted.
+  for (std::vector<proto::ApiKey> keys; !(keys = table_.plan_generation_revocations()).empty();) {
+    DRIFTLESS_RETURN_IF_ERROR(commit_keys(std::move(keys)));
+  }
   for (std::vector<proto::ApiKey> keys;
        !(keys = table_.plan_value_rules(request.previous_value_rules())).empty();) {
     DRIFTLESS_RETURN_IF_ERROR(commit_keys(std::move(keys)));
@@ -248,8 +253,16 @@ uint64_t KeyStore::choose_revision() const {
 Status KeyStore::commit_keys(std::vector<proto::ApiKey> keys) {
   proto::KeyTableUpdate update;
   std::vector<std::string> log_lines;
-  for (const uint64_t revision = choose_revision(); proto::ApiKey & key : keys) {
-    const char* action = table_.get_keys().contains(key.name()) ? "updated" : "created";
+  const uint64_t revision = choose_revision();
+  const bool starts_generation =
+      table_.get_keys().empty() && has_cluster_version(ClusterVersion::kRelease040);
+  for (proto::ApiKey& key : keys) {
+    const auto known = table_.get_keys().find(key.name());
+    const bool is_known = known != table_.get_keys().end();
+    key.set_generation(is_known            ? known->second.generation()
+                       : starts_generation ? revision
+                                           : table_.get_generation());
+    const char* action = is_known ? "updated" : "created";
     log_lines.push_back(fmt::format("API key {} is {}", key.name(), key.is_revoked() ? "revoked" : action));
     key.set_revision(revision);
     *update.add_keys() = std::move(key);
