@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import selectors
 import socket
+import struct
+import sys
 import weakref
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -16,6 +18,19 @@ from driftless.gateway import CONNECT_TIMEOUT_S, Attempt, Gateway, Request, set_
 
 # Further requests to one gateway wait for a connection, so that many tasks do not exhaust the file descriptors.
 MAX_CONNECTION_COUNT = 128
+# tcpi_last_data_sent and tcpi_last_ack_recv of Linux's struct tcp_info, in milliseconds.
+TCP_INFO_AGES = struct.Struct("44xI8xI")
+
+
+def measure_upload_silence_s(connection_socket: socket.socket) -> float:
+    """Returns the time since data was both sent and acknowledged, or infinity if that is unknown."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            information = connection_socket.getsockopt(
+                socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_AGES.size
+            )
+            return int(max(TCP_INFO_AGES.unpack(information))) / 1000
+    return float("inf")
 
 
 @dataclass
@@ -31,8 +46,15 @@ class Exchange:
         self.transport = transport
         self._socket = transport.get_extra_info("socket")
         set_reset_on_close(self._socket, True)
-        # The read timeout of aiohttp does not cover a stalled upload.
-        self._timer = asyncio.get_running_loop().call_later(self.timeout_s, self._handle_timeout)
+        self._start_timer(self.timeout_s)
+
+    async def read_body(self, response: aiohttp.ClientResponse) -> bytes:
+        chunks = []
+        self._start_timer(self.timeout_s)
+        async for chunk in response.content.iter_any():
+            chunks.append(chunk)
+            self._start_timer(self.timeout_s)
+        return b"".join(chunks)
 
     def handle_release(self) -> None:
         """An idle connection closes gracefully."""
@@ -52,7 +74,15 @@ class Exchange:
             if not self.transport.is_closing():  # A closed TLS transport fails to abort.
                 self.transport.abort()
 
+    def _start_timer(self, delay_s: float) -> None:
+        """The read timeout of aiohttp ignores the progress of an upload, and does not cover a stalled one."""
+        self.cancel_timer()
+        self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timeout)
+
     def _handle_timeout(self) -> None:
+        if (remaining_s := self.timeout_s - measure_upload_silence_s(self._socket)) > 0:
+            self._start_timer(remaining_s)
+            return
         self.has_timed_out = True
         self.abort_connection()
 
@@ -134,10 +164,9 @@ class AiohttpGateway(Gateway):
                 data=request.body,
                 headers=headers,
                 allow_redirects=False,
-                timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=request.timeout_s),
+                timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S),
             )
-            exchange.cancel_timer()
-            body = await response.read()
+            body = await exchange.read_body(response)
         except (aiohttp.ClientError, asyncio.TimeoutError, OSError) as error:  # noqa: UP041 (Python 3.10)
             exchange.abort_connection()
             cause = f"no response within {request.timeout_s} s" if exchange.has_timed_out else error

@@ -7,9 +7,13 @@ import socket
 import ssl
 import weakref
 from collections import deque
+from collections.abc import Iterator
 
 from driftless.gateway import CONNECT_TIMEOUT_S, Attempt, Gateway, Request, set_reset_on_close
 from driftless.tls import TlsConnection
+
+# Each part of a body has the whole timeout of its request, so that a slow upload is no silence.
+UPLOAD_CHUNK_BYTES = 1 << 16
 
 open_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
 
@@ -31,6 +35,17 @@ def abort_connection(connection: http.client.HTTPConnection) -> None:
         with contextlib.suppress(OSError):
             connection.sock.shutdown(socket.SHUT_RDWR)
     connection.close()
+
+
+def limit_unsent_bytes(connection_socket: socket.socket) -> None:
+    """The kernel would otherwise accept megabytes at once, and send them during the wait for the response."""
+    if hasattr(socket, "TCP_NOTSENT_LOWAT"):  # Windows lacks it.
+        connection_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * UPLOAD_CHUNK_BYTES)
+
+
+def split_body(body: bytes) -> Iterator[bytes]:
+    for offset in range(0, len(body), UPLOAD_CHUNK_BYTES):
+        yield body[offset : offset + UPLOAD_CHUNK_BYTES]
 
 
 def is_reusable(connection: http.client.HTTPConnection) -> bool:
@@ -58,6 +73,9 @@ class BlockingGateway(Gateway):
             return Attempt(failure=f"{self._url}: {error}")
         # http.client encodes a value as Latin-1, and the gateway expects UTF-8.
         encoded_headers = {name: value.encode().decode("latin-1") for name, value in headers.items()}
+        content: bytes | Iterator[bytes] | None = request.body
+        if request.body and len(request.body) > UPLOAD_CHUNK_BYTES:
+            content, encoded_headers["Content-Length"] = split_body(request.body), str(len(request.body))
         try:
             connection.sock.settimeout(request.timeout_s)
             # The kernel would otherwise retransmit an abandoned request, which could undo a later one.
@@ -67,7 +85,7 @@ class BlockingGateway(Gateway):
                 connection.request(
                     request.method,
                     self._address.path.rstrip("/") + request.path,
-                    request.body,
+                    content,
                     encoded_headers,
                 )
             response = connection.getresponse()
@@ -111,4 +129,5 @@ class BlockingGateway(Gateway):
                 connection = http.client.HTTPConnection(host, timeout=CONNECT_TIMEOUT_S)
             connection.connect()
             open_sockets.add(connection.sock)
+            limit_unsent_bytes(connection.sock)
         return connection
