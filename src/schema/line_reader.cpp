@@ -1,6 +1,5 @@
 #include "schema/line_reader.h"
 
-#include "common/files/input_file.h"
 #include "common/json.h"
 #include "common/limits.h"
 
@@ -29,23 +28,23 @@ Status visit_buffer_lines(std::string_view buffer, LineVisitor visitor) {
   return visit_lines(buffer, line, visitor);
 }
 
-Status visit_file_lines(const std::filesystem::path& path, LineVisitor visitor) {
+Status visit_file_lines(const std::filesystem::path& path, LineVisitor visitor, PauseHandler on_pause) {
   InputLine line;
   std::string buffer;
-  DRIFTLESS_RETURN_IF_ERROR(
-      visit_file_blocks(path, [&](std::string_view block, uint64_t file_offset) -> Status {
-        line.file_offset = file_offset;
-        const size_t complete_bytes = block.rfind('\n') + 1;
-        if (complete_bytes != 0) {
-          DRIFTLESS_RETURN_IF_ERROR(visit_lines(buffer.append(block, 0, complete_bytes), line, visitor));
-          buffer.clear();
-        }
-        if (buffer.append(block, complete_bytes).size() > kMaxRequestBodyBytes) {
-          return make_error(ErrorCode::kTooLarge, "{}:{}: the line is longer than the limit of {} bytes",
-                            path.string(), line.number + 1, kMaxRequestBodyBytes);
-        }
-        return {};
-      }));
+  const auto visit_block = [&](std::string_view block, uint64_t file_offset) -> Status {
+    line.file_offset = file_offset;
+    const size_t complete_bytes = block.rfind('\n') + 1;
+    if (complete_bytes != 0) {
+      DRIFTLESS_RETURN_IF_ERROR(visit_lines(buffer.append(block, 0, complete_bytes), line, visitor));
+      buffer.clear();
+    }
+    if (buffer.append(block, complete_bytes).size() > kMaxRequestBodyBytes) {
+      return make_error(ErrorCode::kTooLarge, "{}:{}: the line is longer than the limit of {} bytes",
+                        path.string(), line.number + 1, kMaxRequestBodyBytes);
+    }
+    return {};
+  };
+  DRIFTLESS_RETURN_IF_ERROR(visit_file_blocks(path, visit_block, on_pause));
   return visit_lines(buffer, line, visitor);
 }
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <string_view>
 
+#include "common/files/input_file.h"
 #include "common/types.h"
 #include "schema/passage.h"
 
@@ -23,8 +24,10 @@ using LineVisitor = Callback<Status(const InputLine&)>;
 // Visits each non-blank line of a buffer.
 [[nodiscard]] Status visit_buffer_lines(std::string_view buffer, LineVisitor visitor);
 
-// Visits each non-blank line of a plain or gzip file. "-" is standard input.
-[[nodiscard]] Status visit_file_lines(const std::filesystem::path& path, LineVisitor visitor);
+// Visits each non-blank line of a plain or gzip file. "-" is standard input. See visit_file_blocks() for
+// on_pause.
+[[nodiscard]] Status visit_file_lines(const std::filesystem::path& path, LineVisitor visitor,
+                                      PauseHandler on_pause = ignore_pause);
 
 // Visits each passage of the files, in order. A bad line is an error that names its file and number.
 // It serves commands that store nothing, so it ignores extra fields.

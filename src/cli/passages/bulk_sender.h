@@ -36,6 +36,9 @@ class BulkSender {
   // An error means that a request has failed for good.
   [[nodiscard]] Status add_line(std::span<const std::string> ids, std::string_view line,
                                 const LineLocation& location);
+  // Sends the lines that wait for more, unless a request has failed. Awaits only the responses that make
+  // room.
+  void send_open_request();
   // Sends the remaining lines, unless a request has failed, and waits for every response. More lines may
   // follow.
   [[nodiscard]] Status finish();
@@ -60,7 +63,6 @@ class BulkSender {
 
   // Thread-safe. Adds the lines of body to outcome.
   Status send_lines(std::string_view body, Outcome& outcome);
-  void send_open_request();
   void await_oldest_request();
   // Waits for the requests in flight that have this ID.
   void await_writes(uint64_t id_hash);

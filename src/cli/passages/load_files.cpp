@@ -136,7 +136,7 @@ class FileLoader {
     const PassageSyntax syntax{.ignored_fields = options_.ignored_fields,
                                .max_text_bytes = options_.has_documents ? kMaxDocumentBytes : kMaxTextBytes,
                                .is_restore = options_.is_restore};
-    return visit_file_lines(file, [&](const InputLine& line) -> Status {
+    const auto add_line = [&](const InputLine& line) -> Status {
       report_.count_submission(sender_, line.file_offset);
       const BulkSender::LineLocation location{file, line.number};
       const auto parsed = parse_passage_line(line.text, syntax);
@@ -154,7 +154,8 @@ class FileLoader {
       }
       return sender_.add_line({&passage.id, 1},
                               remove_ignored_fields(line.text, *parsed, options_.ignored_fields), location);
-    });
+    };
+    return visit_file_lines(file, add_line, [this] { sender_.send_open_request(); });
   }
 
   bool has_failed() const { return has_failed_lookup_ || sender_.has_failed(); }

@@ -1,8 +1,12 @@
 #include "common/files/input_file.h"
 
+#include <poll.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <chrono>
 #include <cstdio>
 #include <cstring>
 #include <memory>
@@ -39,8 +43,42 @@ Status check_signature(const std::filesystem::path& path, std::string_view first
   return {};
 }
 
+class PipeWaiter {
+ public:
+  PipeWaiter(int descriptor, PauseHandler on_pause) : descriptor_(descriptor), on_pause_(on_pause) {}
+
+  // Waits for input or its end. Returns how many bytes to read, which is at least one.
+  size_t wait_for_input() {
+    using std::chrono::steady_clock;
+    pollfd request{.fd = descriptor_, .events = POLLIN};
+    if (pause_time_) {
+      const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(*pause_time_ - steady_clock::now());
+      if (poll(&request, 1, static_cast<int>(std::max<int64_t>(remaining.count(), 0))) == 0) {
+        pause_time_.reset();
+        on_pause_();
+      }
+    }
+    if (!pause_time_) {
+      poll(&request, 1, -1);
+      pause_time_ = steady_clock::now() + kPauseDelay;
+    }
+    int byte_count = 0;
+    ioctl(descriptor_, FIONREAD, &byte_count);
+    return std::clamp<size_t>(byte_count, 1, kBlockBytes);
+  }
+
+ private:
+  static constexpr std::chrono::milliseconds kPauseDelay{500};
+
+  const int descriptor_;
+  const PauseHandler on_pause_;
+  std::optional<std::chrono::steady_clock::time_point> pause_time_;
+};
+
 // Visits the content from the file's current position. Writes the bytes as they are stored to copy, if set.
-Status visit_stream_blocks(const std::filesystem::path& path, FILE* file, FILE* copy, BlockVisitor visitor) {
+// With a pipe, file must be unbuffered.
+Status visit_stream_blocks(const std::filesystem::path& path, FILE* file, FILE* copy, BlockVisitor visitor,
+                           PipeWaiter* pipe = nullptr) {
   uint64_t content_bytes = 0;
   const auto visit_content = [&](std::string_view block, uint64_t file_offset) -> Status {
     if (content_bytes == 0) {
@@ -60,7 +98,8 @@ Status visit_stream_blocks(const std::filesystem::path& path, FILE* file, FILE* 
   std::optional<GzipDecoder> decoder;
   std::string buffer(kBlockBytes, '\0');
   uint64_t file_offset = 0;
-  while (const size_t read_bytes = std::fread(buffer.data(), 1, buffer.size(), file)) {
+  while (const size_t read_bytes =
+             std::fread(buffer.data(), 1, pipe != nullptr ? pipe->wait_for_input() : buffer.size(), file)) {
     const std::string_view block(buffer.data(), read_bytes);
     if (file_offset == 0 && block.starts_with(kGzipSignature)) {
       decoder.emplace(path.string());
@@ -130,16 +169,18 @@ Result<std::string> collect_text(const std::filesystem::path& path, size_t max_b
 
 }  // namespace
 
-Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor) {
+Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor, PauseHandler on_pause) {
   const FilePointer file(path == "-" ? fdopen(dup(STDIN_FILENO), "rb") : std::fopen(path.c_str(), "rbe"),
                          std::fclose);
   if (!file) {
     return make_error(ErrorCode::kIoError, "cannot open {}: {}", path.string(), std::strerror(errno));
   }
+  std::setvbuf(file.get(), nullptr, _IONBF, 0);
+  PipeWaiter pipe(fileno(file.get()), on_pause);
   const int first_byte = std::ungetc(std::getc(file.get()), file.get());
   return first_byte == kGzipSignature.front() || ftello(file.get()) >= 0
              ? visit_verified_blocks(path, file.get(), visitor)
-             : visit_stream_blocks(path, file.get(), nullptr, visitor);
+             : visit_stream_blocks(path, file.get(), nullptr, visitor, &pipe);
 }
 
 Result<std::string> read_text_file(const std::filesystem::path& path, size_t max_bytes) {
