@@ -42,6 +42,8 @@ struct StructuredText {
   std::vector<TableRow> table_rows;  // They do not overlap.
   std::vector<Note> notes;
   std::vector<Note> margins;  // The distinct headers and footers.
+  // What the file does not show, and the reader of release 0.3.0 stored, such as a disabled header.
+  std::string omitted_text;
 };
 
 }  // namespace driftless

@@ -154,6 +154,12 @@ void TextBuilder::add_margin(std::string text) {
   }
 }
 
+void TextBuilder::add_omitted_text(std::string_view text) {
+  if (result_.omitted_text.size() < kMaxDocumentBytes) {
+    result_.omitted_text += text;
+  }
+}
+
 bool TextBuilder::is_too_large() const {
   return result_.text.size() + note_bytes_ + struck_text_.size() > kMaxDocumentBytes;
 }

@@ -40,6 +40,7 @@ class TextBuilder {
   // text is the text of another builder. A margin that equals an earlier one is ignored.
   void add_note(std::string text);
   void add_margin(std::string text);
+  void add_omitted_text(std::string_view text);
 
   // True once the texts exceed kMaxDocumentBytes. Further text is ignored, so a reader may stop.
   bool is_too_large() const;

@@ -25,12 +25,13 @@ std::string get_suffix(const FileDocument& document) {
 }
 
 // Release 0.3.0 recorded no hash of a text. Returns whether the stored text is that of its reader: the new
-// reader's has all its letters and digits, and the fields are in the order in which `load` writes them. An
-// amendment through the API puts kDocumentField before the fields that it keeps.
+// reader's has all its letters and digits, apart from omitted_text, and the fields are in the order in which
+// `load` writes them. An amendment through the API puts kDocumentField before the fields that it keeps.
 bool is_text_of_earlier_reader(const ListedDocument& document, std::span<const std::string> stored_texts,
-                               std::span<const std::string> new_texts) {
+                               std::span<const std::string> new_texts, const std::string& omitted_text) {
   std::array<int64_t, 128> surplus_counts{};
-  for (const auto& [texts, increment] : {std::pair(new_texts, 1), std::pair(stored_texts, -1)}) {
+  for (const auto& [texts, increment] :
+       {std::pair(new_texts, 1), std::pair(std::span(&omitted_text, 1), 1), std::pair(stored_texts, -1)}) {
     for (const std::string& text : texts) {
       for (const char character : remove_margins(text)) {
         if (absl::ascii_isalnum(character)) {
@@ -56,7 +57,7 @@ class FileLineBuilder {
     for (const FileDocument& document : contents.documents) {
       const std::string suffix = get_suffix(document);
       if (document.passages) {
-        DRIFTLESS_RETURN_IF_ERROR(add_line(suffix, *document.passages));
+        DRIFTLESS_RETURN_IF_ERROR(add_line(suffix, document));
       } else {
         result_.errors.push_back(document.passages.error().message);
         result_.is_complete &=
@@ -226,14 +227,14 @@ class FileLineBuilder {
   // Returns the stored texts if they were amended since the file's last load, and otherwise nothing.
   Result<std::vector<std::string>> read_amended_texts(const ListedDocument& document,
                                                       const LoadRecord& record,
-                                                      std::span<const std::string> new_texts) {
+                                                      const FileDocument& converted) {
     if (document.text_hash == record.text_hash || document.text_hash == document.record.text_hash) {
       return {};
     }
     Result<std::vector<std::string>> texts = read_texts_(document);
     if (texts && document.record.text_hash.empty() &&
         document.record.reader_version < record.reader_version) {
-      if (is_text_of_earlier_reader(document, *texts, new_texts)) {
+      if (is_text_of_earlier_reader(document, *texts, *converted.passages, converted.omitted_text)) {
         return {};
       }
       result_.warnings.push_back(
@@ -254,7 +255,8 @@ class FileLineBuilder {
                        write_.id + suffix);
   }
 
-  Status add_line(const std::string& suffix, std::span<const std::string> texts) {
+  Status add_line(const std::string& suffix, const FileDocument& converted) {
+    const std::span<const std::string> texts = *converted.passages;
     const ListedDocument* replaced = find_replaced(suffix);
     const ListedDocument* predecessor = find_predecessor(suffix);
     const ListedDocument* base = predecessor != nullptr ? predecessor : find_predecessor("");
@@ -298,7 +300,7 @@ class FileLineBuilder {
       amendment["text_hash"] = replaced->text_hash;
     }
     const Result<std::vector<std::string>> amended_texts =
-        has_file_bytes(predecessor) ? read_amended_texts(*predecessor, record, texts)
+        has_file_bytes(predecessor) ? read_amended_texts(*predecessor, record, converted)
                                     : std::vector<std::string>();
     DRIFTLESS_RETURN_IF_ERROR(amended_texts);
 

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <set>
 
+#include "common/limits.h"
 #include "common/text.h"
 #include "ingest/code_points.h"
 #include "ingest/docx/word_bindings.h"
@@ -43,6 +44,7 @@ struct WordContext {
   size_t note_depth = 0;
   std::set<pugi::xml_node> read_graphics;
   std::set<std::string> warnings;
+  std::string omitted_text;
 };
 
 NoteTable index_notes(pugi::xml_node root) {
@@ -513,7 +515,14 @@ class StoryReader {
       ++text_count_;
       return;
     }
-    if (is_code || hiding_field_count_ != 0 || !is_visible()) {
+    if (is_code || !is_visible()) {
+      return;
+    }
+    if ((bound_text_ || (hiding_field_count_ != 0 && is_body_)) &&
+        context_.omitted_text.size() < kMaxDocumentBytes) {
+      context_.omitted_text += text;
+    }
+    if (hiding_field_count_ != 0) {
       return;
     }
     ++text_count_;
@@ -610,19 +619,26 @@ Result<FileText> read_word_document(const WordParts& parts) {
   StoryReader reader(context, body);
   reader.read_children(body);
   TextBuilder& builder = reader.get_builder();
-  for (const pugi::xml_node margin : list_visible_margins(parts)) {
+  const std::vector<pugi::xml_node> visible_margins = list_visible_margins(parts);
+  for (const pugi::xml_node margin : visible_margins) {
     builder.add_margin(StoryReader(context, margin).read_flat_text());
   }
+  std::vector<std::string> warnings(context.warnings.begin(), context.warnings.end());
+  for (const pugi::xml_node margin : parts.margins) {
+    if (std::ranges::count(visible_margins, margin) == 0) {
+      builder.add_omitted_text(StoryReader(context, margin).read_flat_text());
+    }
+  }
+  builder.add_omitted_text(context.omitted_text);
   Result<StructuredText> document = std::move(builder).finish_text();
   DRIFTLESS_RETURN_IF_ERROR(document);
-  FileText result{std::move(*document)};
+  FileText result{std::move(*document), std::move(warnings)};
   for (StructuredText::Note& margin : result.document.margins) {
     margin.offset = 0;
   }
   if (!reader.get_pages().is_reliable(parts.properties.child("Pages").text().as_uint())) {
     result.document.page_starts.clear();
   }
-  result.warnings.assign(context.warnings.begin(), context.warnings.end());
   return result;
 }
 

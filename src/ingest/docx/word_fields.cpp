@@ -64,6 +64,8 @@ std::string format_equation_field(std::string_view code) {
   std::string text;
   std::string open_switches;  // The first letter of each, and a space for a plain parenthesis.
   char pending_switch = ' ';
+  // Where the comma is the decimal sign, a semicolon separates the arguments.
+  const bool has_semicolon = code.find(';') != std::string_view::npos;
   while (!code.empty()) {
     const char character = *consume_any_of(code, code.substr(0, 1));
     if (character == '\\' && !code.empty() && absl::ascii_isalpha(code.front())) {
@@ -85,9 +87,7 @@ std::string format_equation_field(std::string_view code) {
       text += open_switches.back() == ' ' ? ')' : ' ';
       open_switches.pop_back();
     } else if ((character == ',' || character == ';') && !open_switches.empty() &&
-               open_switches.back() != ' ' &&
-               (character == ';' ||
-                code.substr(0, std::min<size_t>(code.find(')'), 64)).find(';') == std::string_view::npos)) {
+               open_switches.back() != ' ' && (character == ';' || !has_semicolon)) {
       text += open_switches.back() == 'f' ? '/' : ' ';
     } else {
       text += character;

@@ -1,5 +1,6 @@
 #include "ingest/email/html_text.h"
 
+#include <absl/strings/match.h>
 #include <libxml/HTMLparser.h>
 #include <libxml/parserInternals.h>
 
@@ -42,7 +43,7 @@ std::string_view find_attribute(const xmlChar** attributes, std::string_view nam
 }
 
 // Removes what browsers take for a comment and libxml2 does not, such as "<![endif]>" and "<!-->".
-std::string remove_irregular_comments(std::string_view html) {
+std::string remove_irregular_comments(std::string_view html, TextBuilder& builder) {
   std::string result;
   for (size_t offset = html.find("<!"); offset != std::string_view::npos; offset = html.find("<!")) {
     result += html.substr(0, offset);
@@ -51,7 +52,11 @@ std::string remove_irregular_comments(std::string_view html) {
     const std::string_view end = is_regular ? "-->" : ">";
     const size_t size =
         std::min(html.find(end), html.size() - std::min(html.size(), end.size())) + end.size();
-    result += is_regular ? html.substr(0, size) : "";
+    if (is_regular) {
+      result += html.substr(0, size);
+    } else if (!absl::StartsWithIgnoreCase({html.data(), html.size()}, "<!doctype")) {
+      builder.add_omitted_text(html.substr(0, size));
+    }
     html.remove_prefix(std::min(size, html.size()));
   }
   return result.append(html);
@@ -197,7 +202,7 @@ Status append_html_text(std::string_view html, TextBuilder& builder) {
     get_handler(context).add_characters({reinterpret_cast<const char*>(text), static_cast<size_t>(size)});
   };
   callbacks.ignorableWhitespace = callbacks.characters;
-  const std::string source = remove_irregular_comments(html);
+  const std::string source = remove_irregular_comments(html, builder);
   // Without the callbacks that build a tree, it returns none.
   htmlCtxtReadMemory(parser.get(), source.data(), static_cast<int>(source.size()), nullptr, "UTF-8",
                      HTML_PARSE_RECOVER | HTML_PARSE_NOERROR | HTML_PARSE_NOWARNING | HTML_PARSE_NONET |

@@ -28,7 +28,7 @@ class ReaderVersionTest : public testing::TestWithParam<bool> {
   SimulatedStore::Document& get_document() { return store_.get_documents().at("lease"); }
 
   // Returns the number of times that the sync has converted the file.
-  size_t sync_file(uint32_t reader_version, std::string_view text) {
+  size_t sync_file(uint32_t reader_version, std::string_view text, const std::string& omitted_text = "") {
     const StoredFiles stored = store_.list_files();
     SourceFile file{.path = "lease",
                     .id = "lease",
@@ -41,7 +41,7 @@ class ReaderVersionTest : public testing::TestWithParam<bool> {
         .is_sync = true, .reader_version = reader_version, .wall_fields = store_.get_wall_fields()};
     const LoadPlan plan = plan_load({&file, 1}, stored, rules).value();
     for (const FileWrite& write : plan.writes) {
-      const FileContents contents{.documents = {{"", std::vector{std::string(text)}}}};
+      const FileContents contents{.documents = {{"", std::vector{std::string(text)}, omitted_text}}};
       const FileLines lines = build_file_lines(write, contents, rules, {}, [&](const ListedDocument&) {
                                 return Result<std::vector<std::string>>(std::vector{get_document().text});
                               }).value();
@@ -73,6 +73,11 @@ TEST_P(ReaderVersionTest, a_new_reader_undoes_no_amendment) {
     EXPECT_EQ(get_document().text, "The sublet.");
     EXPECT_EQ(sync_file(reader_version, kFixedText), 0);
   }
+}
+
+TEST_P(ReaderVersionTest, a_new_reader_removes_text_that_the_file_does_not_show) {
+  EXPECT_EQ(sync_file(2, "The may not sublet.", "tenant"), 1);
+  EXPECT_EQ(get_document().text, "The may not sublet.");
 }
 
 INSTANTIATE_TEST_SUITE_P(BothFormats, ReaderVersionTest, testing::Bool());

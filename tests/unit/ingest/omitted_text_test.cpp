@@ -1,0 +1,30 @@
+// A sync accepts the new text of a document of release 0.3.0 only if it knows why letters are missing.
+#include <gmock/gmock.h>
+
+#include "ingest/document_file.h"
+#include "ingest/docx/docx_reader.h"
+#include "ingest/docx/word_package.h"
+
+namespace driftless {
+namespace {
+
+TEST(OmittedTextTest, has_the_header_that_no_section_shows) {
+  WordParts parts;
+  parts.document =
+      parse_word_part("<document><body><p><r><t>Rent</t></r></p><sectPr/></body></document>", parts).value();
+  parts.margins = {parse_word_part("<hdr><p><r><t>Initech</t></r></p></hdr>", parts).value()};
+  const StructuredText document = read_word_document(parts).value().document;
+  EXPECT_THAT(document.margins, testing::IsEmpty());
+  EXPECT_EQ(document.omitted_text, "Initech");
+}
+
+TEST(OmittedTextTest, has_the_markers_of_outlook) {
+  const FileContents contents =
+      convert_document_bytes("a.eml",
+                             "Subject: A\nContent-Type: text/html\n\n<!DOCTYPE html><p>1.<![endif]> Rent")
+          .value();
+  EXPECT_EQ(contents.documents.at(0).omitted_text, "<![endif]>");
+}
+
+}  // namespace
+}  // namespace driftless
