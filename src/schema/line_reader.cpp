@@ -1,5 +1,6 @@
 #include "schema/line_reader.h"
 
+#include "common/files/input_file.h"
 #include "common/json.h"
 #include "common/limits.h"
 

@@ -1,12 +1,13 @@
 // Reads JSON Lines input as users save it: gzip, a byte order mark, CRLF, blank lines, no final newline.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <span>
 #include <string_view>
 
-#include "common/files/input_file.h"
 #include "common/types.h"
 #include "schema/passage.h"
 
@@ -26,8 +27,8 @@ using LineVisitor = Callback<Status(const InputLine&)>;
 
 // Visits each non-blank line of a plain or gzip file. "-" is standard input. See visit_file_blocks() for
 // on_pause.
-[[nodiscard]] Status visit_file_lines(const std::filesystem::path& path, LineVisitor visitor,
-                                      PauseHandler on_pause = ignore_pause);
+[[nodiscard]] Status visit_file_lines(
+    const std::filesystem::path& path, LineVisitor visitor, absl::FunctionRef<void()> on_pause = [] {});
 
 // Visits each passage of the files, in order. A bad line is an error that names its file and number.
 // It serves commands that store nothing, so it ignores extra fields.
