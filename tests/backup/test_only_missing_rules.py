@@ -43,6 +43,34 @@ def test_amendment_that_removed_the_last_clause_stays(
         assert "1 passages stay deleted" in output
 
 
+@pytest.mark.parametrize("changed_suffix", ["", "#0"])
+@pytest.mark.parametrize("is_update", [False, True])
+def test_passage_and_document_with_one_id_are_independent(
+    shared_cluster, directory_repository, changed_suffix, is_update
+):
+    client, name = shared_cluster.client, f"twin-{len(changed_suffix)}-{is_update}"
+    changed_id, deleted_id = (f"{name}#0", name) if changed_suffix else (name, f"{name}#0")
+    client.put_passage(name, "A plain passage.", {"pair": name, "twin": name})
+    write_documents(
+        shared_cluster, {"id": name, "text": "A document.", "metadata": {"pair": name, "twin": f"{name}#0"}}
+    )
+    directory_repository.create_backup(shared_cluster)
+    if is_update:
+        client.send_request(
+            "POST", "/v1/update", {"filter": {"twin": changed_id}, "set": {"review": "done"}}
+        ).expect_json()
+    else:
+        client.put_passage(
+            changed_id, "Changed.", client.get_passage(changed_id)["metadata"] | {"review": "done"}
+        )
+    for passage_id in (changed_id, deleted_id):
+        client.delete_passage(passage_id)
+    directory_repository.run_command(
+        shared_cluster, "restore", "--only-missing", "--filter", f"pair={name}", check=False
+    )
+    assert client.get_passage(deleted_id) and not client.get_passage(changed_id)
+
+
 def test_attachment_returns_only_within_the_walls_of_its_email(
     start_small_cluster, directory_repository, tmp_path
 ):

@@ -7,7 +7,6 @@ from email.message import EmailMessage
 
 import pytest
 from support.database_files import flip_bit
-from support.documents import write_documents
 from support.keys import connect, create_admin_key
 from support.repositories import DirectoryRepository
 from support.walls import create_key
@@ -18,18 +17,6 @@ pytestmark = pytest.mark.xdist_group("backup_bugs")
 @pytest.fixture
 def repository(tmp_path):
     return DirectoryRepository(tmp_path / "repository")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 414: a passage counts as a document's")
-def test_only_missing_restores_a_passage_that_is_named_like_a_document(shared_cluster, repository):
-    client = shared_cluster.client
-    client.put_passage("lease", "A plain passage.")
-    write_documents(shared_cluster, {"id": "lease", "text": "A document."})
-    repository.create_backup(shared_cluster)
-    client.delete_passage("lease")
-    client.put_passage("lease#0", "Changed.", {"document": "lease", "review": "done"})
-    result = repository.run_command(shared_cluster, "restore", "--only-missing", check=False)
-    assert client.get_passage("lease") is not None, result.stdout + result.stderr
 
 
 @pytest.mark.long

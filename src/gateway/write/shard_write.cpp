@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "common/concurrency/coroutine.h"
 #include "common/hash.h"
 #include "common/json.h"
@@ -451,6 +452,7 @@ void prepare_batch(const GatewayContext& context, proto::WriteBatch& batch) {
 void write_to_shard(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
                     ClientConnection client_connection, OverloadPolicy overload_policy,
                     Callback<void(Result<proto::WriteResponse>)> on_result) {
+  batch.set_separates_plain_passages(has_cluster_version(ClusterVersion::kRelease040));
   spawn_task(context.cluster_loop,
              run_write({context, shard, std::move(batch), std::move(client_connection), overload_policy},
                        std::move(on_result)));

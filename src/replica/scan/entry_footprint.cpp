@@ -16,10 +16,15 @@ namespace {
 
 bool has_only_known_fields(const proto::WriteBatch& write) {
   using Batch = proto::WriteBatch;
-  constexpr std::array kKnownNumbers{Batch::kRequestIdFieldNumber,     Batch::kSpacesFieldNumber,
-                                     Batch::kMutationsFieldNumber,     Batch::kCompressedFieldNumber,
-                                     Batch::kDocumentsFieldNumber,     Batch::kLineIndexesFieldNumber,
-                                     Batch::kWallProtectionFieldNumber};
+  constexpr std::array kKnownNumbers{Batch::kRequestIdFieldNumber,
+                                     Batch::kSpacesFieldNumber,
+                                     Batch::kMutationsFieldNumber,
+                                     Batch::kCompressedFieldNumber,
+                                     Batch::kDocumentsFieldNumber,
+                                     Batch::kLineIndexesFieldNumber,
+                                     Batch::kWallProtectionFieldNumber,
+                                     Batch::kRecordsRefusalsFieldNumber,
+                                     Batch::kSeparatesPlainPassagesFieldNumber};
   std::vector<const google::protobuf::FieldDescriptor*> fields;
   Batch::GetReflection()->ListFields(write, &fields);
   return std::ranges::all_of(fields, [&](const google::protobuf::FieldDescriptor* field) {

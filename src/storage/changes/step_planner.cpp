@@ -76,6 +76,7 @@ class StepBuilder {
     }
     if (limits_.cluster_version >= ClusterVersion::kRelease040) {
       step_.set_max_cost_bytes(2 * cost_bytes_ + limits_.cost_bytes);
+      step_.set_separates_plain_passages(true);
     }
     return std::move(step_);
   }

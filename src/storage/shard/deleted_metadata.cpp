@@ -31,10 +31,18 @@ HashPosition locate_hash(ShardId shard, std::string_view passage_id) {
   return position;
 }
 
-// Its row has one version. No row of hashes has this number after the routing key.
-Key make_change_key(ShardId shard, std::string_view routing_key) {
-  return std::move(
-      Key(shard, StateRow::kDeletedMetadata).append(hash_bytes(routing_key)).append(~uint64_t{0}));
+// Each of these rows has one version. No row of hashes or of deleted_wall_rows.h has such a number after the
+// routing key.
+constexpr uint64_t kSharedChangeRowNumber = ~uint64_t{0};
+constexpr uint64_t kDocumentChangeRowNumber = ~uint64_t{3};
+constexpr uint64_t kPassageChangeRowNumber = ~uint64_t{4};
+
+uint64_t select_change_row_number(std::string_view passage_id) {
+  return parse_passage_id(passage_id) ? kDocumentChangeRowNumber : kPassageChangeRowNumber;
+}
+
+Key make_change_key(ShardId shard, std::string_view routing_key, uint64_t row_number) {
+  return std::move(Key(shard, StateRow::kDeletedMetadata).append(hash_bytes(routing_key)).append(row_number));
 }
 
 // The seed keeps rows with equal metadata from being linked, or tested without a guess of the ID.
@@ -58,13 +66,16 @@ Result<uint64_t> read_deleted_hash(const Tables& tables, ShardId shard, std::str
 }  // namespace
 
 Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<const PassageChange> changes,
-                               RowBatch& batch) {
+                               bool separates_plain_passages, RowBatch& batch) {
   std::map<std::string, std::string> rows;
-  std::map<std::string_view, Version> change_versions;  // By routing key.
+  // By routing key and row number.
+  std::map<std::pair<std::string_view, uint64_t>, Version> change_versions;
   for (const auto& [previous, current, text] : changes) {
     if (current) {
       if (previous && previous->metadata != current->metadata) {
-        change_versions[get_routing_key(current->id)] = current->version;
+        const uint64_t row_number =
+            separates_plain_passages ? select_change_row_number(current->id) : kSharedChangeRowNumber;
+        change_versions[{get_routing_key(current->id), row_number}] = current->version;
       }
       continue;
     }
@@ -86,8 +97,8 @@ Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<co
   for (const auto& [key, hashes] : rows) {
     batch.put(Table::kState, Key().append(key), hashes);
   }
-  for (const auto& [routing_key, version] : change_versions) {
-    batch.put(Table::kState, make_change_key(shard, routing_key), Key().append(version).view());
+  for (const auto& [row, version] : change_versions) {
+    batch.put(Table::kState, make_change_key(shard, row.first, row.second), Key().append(version).view());
   }
   return {};
 }
@@ -106,11 +117,17 @@ Result<bool> was_deleted_only_with_metadata(const Tables& tables, ShardId shard,
   });
 }
 
-Result<bool> has_metadata_changed_after(const Tables& tables, ShardId shard, std::string_view routing_key,
+Result<bool> has_metadata_changed_after(const Tables& tables, ShardId shard, std::string_view passage_id,
                                         Version version) {
-  return read_state_row(tables, make_change_key(shard, routing_key)).map([&](std::string_view row) {
-    return decode_trailing_number(row) > version;
-  });
+  for (const uint64_t row_number : {select_change_row_number(passage_id), kSharedChangeRowNumber}) {
+    const Result<std::string> row =
+        read_state_row(tables, make_change_key(shard, get_routing_key(passage_id), row_number));
+    DRIFTLESS_RETURN_IF_ERROR(row);
+    if (decode_trailing_number(*row) > version) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace driftless

@@ -9,9 +9,11 @@
 
 namespace driftless {
 
-// For the changes of one log entry. batch must have no other deletion in their documents.
+// For the changes of one log entry. batch must have no other deletion in their documents. Without
+// separates_plain_passages, a change of the passage x also counts for the document x, and the reverse.
 [[nodiscard]] Status record_deleted_metadata(const Tables& tables, ShardId shard,
-                                             std::span<const PassageChange> changes, RowBatch& batch);
+                                             std::span<const PassageChange> changes,
+                                             bool separates_plain_passages, RowBatch& batch);
 
 // Returns whether the last deletion of the passage has removed other metadata than this.
 [[nodiscard]] Result<bool> was_deleted_with_other_metadata(const Tables& tables, ShardId shard,
@@ -23,9 +25,9 @@ namespace driftless {
                                                           std::string_view passage_id,
                                                           std::string_view metadata);
 
-// Returns whether a passage with this routing key has got other metadata after that version.
+// Returns whether the passage, or another one of its document, has got other metadata after that version.
 [[nodiscard]] Result<bool> has_metadata_changed_after(const Tables& tables, ShardId shard,
-                                                      std::string_view routing_key, Version version);
+                                                      std::string_view passage_id, Version version);
 
 // key_suffix follows the shard and StateRow::kDeletedMetadata in the key of a row.
 inline uint64_t get_deleted_row_routing_hash(std::string_view key_suffix) {

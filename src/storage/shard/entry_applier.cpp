@@ -119,7 +119,8 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
   write_texts(payload);
   write.get_deleted_wall_rows().write_rows(batch_);
   return PassageWriter(tables_, shard_, state_, batch_)
-      .write_changes(applied_.changes, write.get_document_marks(), &pending_rows_);
+      .write_changes(applied_.changes, decoded.record.write().separates_plain_passages(),
+                     write.get_document_marks(), &pending_rows_);
 }
 
 Status EntryApplier::apply_change_record(proto::FilterChangeRecord& record) {
@@ -141,7 +142,9 @@ Status EntryApplier::apply_change_record(proto::FilterChangeRecord& record) {
     rows.write_rows(batch_);
   }
   write_changed_texts();
-  return PassageWriter(tables_, shard_, state_, batch_).write_changes(applied_.changes);
+  const proto::FilterChangeStep& step = record.has_start() ? record.start().first_step() : record.step();
+  return PassageWriter(tables_, shard_, state_, batch_)
+      .write_changes(applied_.changes, step.separates_plain_passages());
 }
 
 Status EntryApplier::apply_import_record(std::string_view payload) {

@@ -25,10 +25,15 @@ Result<bool> may_put_lift_wall(const Tables& tables, ShardId shard, const proto:
   if (!differs || *differs || !restore.has_backup_version()) {
     return differs;
   }
-  return has_metadata_changed_after(tables, shard, get_routing_key(put.id()), restore.backup_version());
+  return has_metadata_changed_after(tables, shard, put.id(), restore.backup_version());
 }
 
 }  // namespace
+
+std::pair<std::string, bool> make_skipped_key(const proto::WriteBatch& write, std::string_view passage_id) {
+  return {std::string(get_routing_key(passage_id)),
+          write.separates_plain_passages() && !parse_passage_id(passage_id)};
+}
 
 Result<SkippedDocuments> find_skipped_documents(const Tables& tables, ShardId shard,
                                                 const proto::WriteBatch& write,
@@ -42,7 +47,7 @@ Result<SkippedDocuments> find_skipped_documents(const Tables& tables, ShardId sh
     DRIFTLESS_RETURN_IF_ERROR(row);
     if (document.metadata_digest() != compute_metadata_digest(*row) ||
         document.text_hash() != row->text_hash()) {
-      skipped.emplace(document.id(), kConditionFailedVersion);
+      skipped.emplace(std::pair(document.id(), false), kConditionFailedVersion);
     }
   }
   for (int index = 0; index < write.mutations_size(); ++index) {
@@ -50,7 +55,8 @@ Result<SkippedDocuments> find_skipped_documents(const Tables& tables, ShardId sh
     const Result<bool> may_lift_wall = may_put_lift_wall(tables, shard, write.missing_restore(), put);
     DRIFTLESS_RETURN_IF_ERROR(may_lift_wall);
     if (*may_lift_wall || refusals.contains(index)) {
-      skipped.emplace(get_routing_key(put.id()), *may_lift_wall ? kWallFieldOmittedVersion : kRefusedVersion);
+      skipped.emplace(make_skipped_key(write, put.id()),
+                      *may_lift_wall ? kWallFieldOmittedVersion : kRefusedVersion);
     }
   }
   return skipped;

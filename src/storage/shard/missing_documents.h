@@ -9,9 +9,12 @@
 
 namespace driftless {
 
-// By routing key, the value of replication/write_condition.h with which all mutations of a document are
-// skipped.
-using SkippedDocuments = absl::flat_hash_map<std::string, Version>;
+// By make_skipped_key(), the value of replication/write_condition.h with which all mutations of a document
+// are skipped.
+using SkippedDocuments = absl::flat_hash_map<std::pair<std::string, bool>, Version>;
+
+// Returns the routing key, and whether write separates the passage from the document with that ID.
+std::pair<std::string, bool> make_skipped_key(const proto::WriteBatch& write, std::string_view passage_id);
 
 // Reads the state before the entry. refusals has the indexes of the mutations that the schema refuses.
 [[nodiscard]] Result<SkippedDocuments> find_skipped_documents(

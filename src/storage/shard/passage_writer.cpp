@@ -8,12 +8,14 @@
 
 namespace driftless {
 
-Status PassageWriter::write_changes(std::span<const PassageChange> changes, const DocumentMarks& marks,
-                                    PendingDocumentRows* pending_rows) {
+Status PassageWriter::write_changes(std::span<const PassageChange> changes, bool separates_plain_passages,
+                                    const DocumentMarks& marks, PendingDocumentRows* pending_rows) {
   write_passage_rows(changes);
   // A migration deletes the passages that it has moved.
   DRIFTLESS_RETURN_IF_ERROR(
-      state_.is_migrating() ? Status() : record_deleted_metadata(tables_, shard_, changes, batch_));
+      state_.is_migrating()
+          ? Status()
+          : record_deleted_metadata(tables_, shard_, changes, separates_plain_passages, batch_));
   return update_document_rows(tables_, shard_, changes, marks, batch_, pending_rows);
 }
 

@@ -15,7 +15,8 @@ class PassageWriter {
 
   // Writes the rows of the records, IDs, superseded versions and documents, and updates the passage count.
   // Call it once per entry, with all its changes. Each current record must have a new version, ascending.
-  [[nodiscard]] Status write_changes(std::span<const PassageChange> changes, const DocumentMarks& marks = {},
+  [[nodiscard]] Status write_changes(std::span<const PassageChange> changes, bool separates_plain_passages,
+                                     const DocumentMarks& marks = {},
                                      PendingDocumentRows* pending_rows = nullptr);
   // The same without the rows of documents, which the passages of earlier releases lack.
   void write_passage_rows(std::span<const PassageChange> changes);

@@ -231,7 +231,7 @@ Result<Version> WriteApplier::apply_mutation(int index) {
     return record_line(kHiddenMetadataVersion);
   }
   if (write_.has_missing_restore()) {
-    if (const auto skipped = skipped_documents_.find(std::string(get_routing_key(mutation.id())));
+    if (const auto skipped = skipped_documents_.find(make_skipped_key(write_, mutation.id()));
         skipped != skipped_documents_.end()) {
       return skipped->second == kRefusedVersion ? kRefusedVersion : record_line(skipped->second);
     }

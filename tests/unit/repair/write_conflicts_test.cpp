@@ -280,6 +280,13 @@ TEST(EntryFootprint, is_global_for_the_writes_of_a_restore_or_a_migration) {
       [](proto::LogRecord& record) { record.mutable_write()->set_migration_version_floor(0); })));
 }
 
+TEST(EntryFootprint, is_local_for_an_ordinary_write_of_cluster_version_2) {
+  proto::LogRecord record;
+  record.mutable_write()->set_records_refusals(true);
+  record.mutable_write()->set_separates_plain_passages(true);
+  EXPECT_NE(EntryFootprint::compute(record.SerializeAsString()), nullptr);
+}
+
 TEST(FootprintCollector, fences_for_a_digest_update_only_in_the_updated_space) {
   const auto entry = std::make_shared<proto::LogEntry>();
   entry->set_payload(encode_record([](proto::LogRecord& record) {
