@@ -12,5 +12,6 @@ one eighth, which rotates with the backup's sequence number. Damage in a large s
 Reading everything would make each increment download the whole backup. A stored checksum of the server was rejected unbuilt: a directory has none, and it says nothing about later damage.
 
 **Cost.** Each increment downloads up to 32 MiB of a shard, or about an eighth of a larger one. The uploads are unchanged.
+An increment without changes of 50,000 passages (33 MB, two shards, a local directory, three busy cores) took 0.14, 0.15 and 0.20 s, against 0.10, 0.09 and 0.09 s under 0.3.0.
 
 **Tests.** `test_incremental_backup_reuses_no_damaged_pack` in `tests/backup/test_damaged_storage.py`. The rest is an expected failure in `tests/known_bugs/test_backup_bugs.py`.
