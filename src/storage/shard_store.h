@@ -51,6 +51,8 @@ class ShardView : public ChangeSource {
 
   // Returns an empty row for an absent document.
   [[nodiscard]] virtual Result<proto::DocumentRow> find_document_row(std::string_view document_id) const = 0;
+  // Returns the serialized proto::legacy::UnfinishedDocument rows, which the end of a migration deletes.
+  [[nodiscard]] virtual Result<std::vector<std::string>> read_unfinished_documents() const = 0;
 
   [[nodiscard]] virtual Status visit_records(VersionRange range,
                                              Callback<bool(PassageRecord&)> visitor) const = 0;

@@ -9,6 +9,7 @@
 #include "migration/moves/orphaned_copies.h"
 #include "migration/moves/shard_pages.h"
 #include "migration/moves/stored_state.h"
+#include "migration/moves/whole_documents.h"
 #include "replica/replica_host.h"
 #include "replication/batch_compression.h"
 
@@ -159,6 +160,8 @@ class MigrationService::Worker {
     std::ignore = fences.wait_for_all(kFenceTimeout, is_stopped_);
     std::vector<PrimaryShard> shards;
     run_on_loop(loop_, [&] { shards = std::exchange(*fenced, {}); });
+    // Without them, a sweep would mark whole documents for good.
+    std::erase_if(shards, [this](PrimaryShard& shard) { return !add_whole_document_hashes(shard); });
     for (PrimaryShard& shard : shards) {
       if (shard.report.state().stage() >= proto::MIGRATION_SWEEPING) {
         censuses_.erase(shard.get_shard());  // It has a sum for each shard, and would be in every report.
@@ -170,6 +173,22 @@ class MigrationService::Worker {
       }
     }
     return shards;
+  }
+
+  // Returns false after a failed read.
+  bool add_whole_document_hashes(PrimaryShard& shard) {
+    auto& hashes = *shard.report.mutable_state()->mutable_unfinished_document_hashes();
+    if (hashes.empty()) {
+      return true;
+    }
+    const auto whole_hashes =
+        shard.create_view().and_then([](const auto& view) { return list_whole_document_hashes(*view); });
+    if (whole_hashes) {
+      hashes.Add(whole_hashes->begin(), whole_hashes->end());
+    } else {
+      record_status(tl::unexpected(whole_hashes.error()));
+    }
+    return whole_hashes.has_value();
   }
 
   static PrimaryShard describe_shard(const ReplicaDataPointer& data) {
@@ -218,8 +237,7 @@ class MigrationService::Worker {
         const Status status = shard.create_view().and_then([&](const auto& view) {
           return task.kind == ShardTask::Kind::kRemoveCopies
                      ? remove_orphaned_copies(shard.get_shard(), *view, command)
-                     : read_sweep(shard.get_shard(), *view, shard.report.state(), unfinished_hashes,
-                                  *task.step.mutable_sweep());
+                     : plan_sweep(shard, *view, unfinished_hashes, *task.step.mutable_sweep());
         });
         if (status) {
           steps.emplace_back(shard.get_shard(), std::move(task.step));
@@ -251,6 +269,18 @@ class MigrationService::Worker {
           post_proposal(shard, encode_migration_deletes(copies), proposal.add_operation());
           return proposal.wait_for_all(kWriteTimeout, is_stopped_).front();
         });
+  }
+
+  Status plan_sweep(const PrimaryShard& shard, const ShardView& view,
+                    const absl::flat_hash_set<uint64_t>& reported_hashes,
+                    proto::MigrationStep::Sweep& sweep) {
+    if (!incomplete_hashes_.contains(shard.get_shard())) {
+      auto hashes = find_incomplete_documents(shard.get_shard(), view, reported_hashes, is_stopped_);
+      DRIFTLESS_RETURN_IF_ERROR(hashes);
+      incomplete_hashes_[shard.get_shard()] = std::move(*hashes);
+    }
+    return read_sweep(shard.get_shard(), view, shard.report.state(), incomplete_hashes_[shard.get_shard()],
+                      sweep);
   }
 
   Status count_passages(PrimaryShard& shard, uint32_t attempt) {
@@ -386,6 +416,7 @@ class MigrationService::Worker {
 
   // These are used on the worker thread only.
   std::map<ShardId, std::pair<std::weak_ptr<ReplicaData>, proto::ShardCensus>> censuses_;
+  std::map<ShardId, absl::flat_hash_set<uint64_t>> incomplete_hashes_;  // No sweep changes them.
   std::optional<CopyRound> copy_round_;
   absl::flat_hash_set<std::string> logged_damaged_ids_;
   bool has_progressed_ = false;

@@ -56,6 +56,17 @@ class StoreView final : public ShardView {
     return read_document_row(tables_, shard_, document_id, snapshot_);
   }
 
+  Result<std::vector<std::string>> read_unfinished_documents() const override {
+    std::vector<std::string> rows;
+    const auto add_row = [&](std::string_view /*key*/, std::string_view value) {
+      rows.emplace_back(value);
+      return Status();
+    };
+    return visit_rows({tables_, Table::kState, Key(shard_, StateRow::kUnfinishedDocument), snapshot_},
+                      add_row)
+        .map([&] { return std::move(rows); });
+  }
+
   Status visit_records(VersionRange range, Callback<bool(PassageRecord&)> visitor) const override {
     const Version end = std::min(range.end, get_state().last_version() + 1);
     StoreReader::LastRun last_run;

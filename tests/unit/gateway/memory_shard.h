@@ -111,6 +111,7 @@ class MemoryShard final : public ShardView {
   Result<proto::DocumentRow> find_document_row(std::string_view /*document_id*/) const override {
     return make_unused_error();
   }
+  Result<std::vector<std::string>> read_unfinished_documents() const override { return make_unused_error(); }
   Result<std::optional<StoredVector>> find_vector(SpaceId /*space*/, Version /*version*/) const override {
     return make_unused_error();
   }

@@ -1,6 +1,7 @@
 #include "migration/moves/protocol.h"
 #include "migration/moves/shard_pages.h"
 #include "migration/moves/stored_state.h"
+#include "migration/moves/whole_documents.h"
 #include "migration/storage_migration.h"
 #include "proto/document.pb.h"
 #include "proto/legacy_write.pb.h"
@@ -43,14 +44,16 @@ class EntriesTest : public testing::Test, protected TestStorage {
 
   void commit_legacy(const proto::legacy::WriteBatch& write) { commit(make_legacy_record(write)); }
 
-  void mark_unfinished(uint64_t owner, int64_t time_ms, std::string_view document_id) {
+  void mark_unfinished(uint64_t owner, int64_t time_ms, std::string_view document_id,
+                       const proto::legacy::UnfinishedDocumentMarks& marks = {}) {
     proto::legacy::WriteBatch write;
     Change& change = *write.mutable_lock_change();
     change.set_owner(owner);
     change.set_time_ms(time_ms);
     change.set_revokes_by_owner(true);
-    change.mutable_state_update()->add_unfinished_documents()->set_id_digest(
-        compute_sha256(document_id).substr(0, 16));
+    proto::legacy::UnfinishedDocument& row = *change.mutable_state_update()->add_unfinished_documents();
+    ASSERT_TRUE(row.ParseFromString(marks.SerializeAsString()));
+    row.set_id_digest(compute_sha256(document_id).substr(0, 16));
     commit_legacy(write);
   }
 
@@ -67,8 +70,12 @@ class EntriesTest : public testing::Test, protected TestStorage {
     ShardTask task = plan_shard_task(command, report);
     if (task.kind == ShardTask::Kind::kSweep) {
       const auto& hashes = report.state().unfinished_document_hashes();
-      ASSERT_TRUE(read_sweep(kShard, *store->create_view(), report.state(), {hashes.begin(), hashes.end()},
-                             *task.step.mutable_sweep()));
+      const auto view = store->create_view();
+      absl::flat_hash_set<uint64_t> reported_hashes(hashes.begin(), hashes.end());
+      const std::vector<uint64_t> whole_hashes = list_whole_document_hashes(*view).value();
+      reported_hashes.insert(whole_hashes.begin(), whole_hashes.end());
+      const auto incomplete_hashes = find_incomplete_documents(kShard, *view, reported_hashes, false).value();
+      ASSERT_TRUE(read_sweep(kShard, *view, report.state(), incomplete_hashes, *task.step.mutable_sweep()));
     }
     proto::LogRecord record;
     record.set_migration_step(task.step.SerializeAsString());
@@ -196,6 +203,40 @@ TEST_F(EntriesTest, sweep_deletes_what_has_moved_and_lists_each_staying_passage_
                                                   testing::Key(whole + "#1")));
   EXPECT_EQ(read_document(whole).passages_size(), 2);
   EXPECT_TRUE(read_document(mixed).is_incomplete());
+}
+
+TEST_F(EntriesTest, document_that_a_change_by_filter_has_listed_is_incomplete_only_if_it_is_mixed) {
+  proto::legacy::UnfinishedDocumentMarks update;
+  update.mutable_update_mark()->add_indexes()->set_last(1);
+  proto::legacy::UnfinishedDocumentMarks deletion;
+  deletion.mutable_delete_mark()->add_indexes()->set_last(1);
+  proto::legacy::UnfinishedDocumentMarks write = update;
+  write.set_change_id("write");
+  const std::string signed_metadata = R"({"status":"signed"})";
+  struct Case {
+    std::string id;
+    proto::legacy::UnfinishedDocumentMarks marks;
+    std::vector<std::string> metadata;  // By passage.
+    bool is_incomplete;
+  };
+  const std::vector<Case> cases{
+      {find_own_document("updated"), update, {signed_metadata, signed_metadata}, false},
+      {find_own_document("half-updated"), update, {signed_metadata, R"({"status":"draft"})"}, true},
+      {find_own_document("undeleted"), deletion, {signed_metadata, signed_metadata}, false},
+      {find_own_document("half-deleted"), deletion, {signed_metadata}, true},
+      {find_own_document("written"), write, {signed_metadata, signed_metadata}, true}};
+  for (const Case& each : cases) {
+    for (size_t index = 0; index < each.metadata.size(); ++index) {
+      commit_legacy(
+          make_legacy_write("", {{fmt::format("{}#{}", each.id, index), "text"}}, each.metadata[index]));
+    }
+    mark_unfinished(1, 0, each.id, each.marks);
+  }
+  reach_goal(proto::MigrationCommand::FREEZE);
+  finish_migration();
+  for (const Case& each : cases) {
+    EXPECT_EQ(read_document(each.id).is_incomplete(), each.is_incomplete) << each.id;
+  }
 }
 
 }  // namespace
