@@ -1,5 +1,7 @@
 #include "gateway/write/bulk_plan.h"
 
+#include <algorithm>
+
 #include "gateway/write/request_identity.h"
 #include "replication/batch_compression.h"
 #include "schema/line_reader.h"
@@ -36,6 +38,19 @@ proto::WriteBatch& reserve_element(BulkPlan& plan, ShardId shard, const BatchEle
   return batch.batch;
 }
 
+// Returns the work of the shard in puts. It visits each stored passage.
+size_t count_changed_passages(const proto::DocumentMutation& document) {
+  constexpr size_t kMinRemovalPassageCount = 16;
+  constexpr size_t kDeletesPerPut = 4;
+  size_t deleted_count = 0;
+  const auto& bounds = document.deleted_index_bounds();
+  for (int bound = 0; bound + 1 < bounds.size(); bound += 2) {
+    deleted_count += bounds[bound + 1] - bounds[bound];
+  }
+  return std::max(document.replacement().passages_size() + deleted_count / kDeletesPerPut,
+                  document.has_replacement() ? 0 : kMinRemovalPassageCount);
+}
+
 Status plan_line(BulkPlan& plan, const InputLine& input, size_t line_index, const PassageSyntax& syntax,
                  const WriteOrigin& origin) {
   Result<PassageLine> line = parse_passage_line(input.text, syntax);
@@ -58,13 +73,10 @@ Status plan_line(BulkPlan& plan, const InputLine& input, size_t line_index, cons
 }  // namespace
 
 proto::WriteBatch& add_bulk_document(BulkPlan& plan, uint64_t line_number, proto::DocumentMutation document) {
-  // A removal counts like a typical document, since the shard visits each stored passage.
-  constexpr size_t kRemovalPassageCount = 16;
   proto::WriteBatch& batch =
       reserve_element(plan, plan.shard_map.find_document_shard(document.id()),
                       {.line_number = line_number,
-                       .passage_count = document.has_replacement() ? document.replacement().passages_size()
-                                                                   : kRemovalPassageCount,
+                       .passage_count = count_changed_passages(document),
                        .payload_bytes = document.ByteSizeLong() + compute_repeated_size(document)});
   *batch.add_documents() = std::move(document);
   return batch;
