@@ -122,10 +122,14 @@ bool has_intact_attributes(const SegmentView& view, const Filter* filter) {
   return true;
 }
 
-Status verify_segments(const IndexSnapshot& snapshot, bool uses_attributes, const Filter* filter) {
-  for (const SegmentView& view : snapshot.get_segments()) {
+Status verify_segments(const IndexSnapshot& snapshot, bool uses_attributes, const Filter* filter,
+                       const SegmentRows& read_rows) {
+  for (size_t index = 0; index < snapshot.get_segments().size(); ++index) {
+    const SegmentView& view = snapshot.get_segments()[index];
+    const bool has_read_rows = index < read_rows.size() && read_rows[index].count_rows() > 0;
     if (!view.segment->verify_deletions(view.deletion_count) || view.segment->is_damaged() ||
-        (uses_attributes && !has_intact_attributes(view, filter))) {
+        ((uses_attributes || has_read_rows) &&
+         !has_intact_attributes(view, has_read_rows ? nullptr : filter))) {
       return make_error(ErrorCode::kUnavailable, "segment {} of a shard's index is damaged in memory",
                         view.segment->get_number());
     }
@@ -136,11 +140,12 @@ Status verify_segments(const IndexSnapshot& snapshot, bool uses_attributes, cons
 }  // namespace
 
 Status verify_selection(const IndexSnapshot& snapshot, bool uses_attributes) {
-  return verify_segments(snapshot, uses_attributes, nullptr);
+  return verify_segments(snapshot, uses_attributes, nullptr, {});
 }
 
-Status verify_filtered_selection(const IndexSnapshot& snapshot, const Filter& filter) {
-  return verify_segments(snapshot, !filter.conditions.empty(), &filter);
+Status verify_filtered_selection(const IndexSnapshot& snapshot, const Filter& filter,
+                                 const SegmentRows& read_rows) {
+  return verify_segments(snapshot, !filter.conditions.empty(), &filter, read_rows);
 }
 
 Result<SegmentRows> select_rows(const IndexSnapshot& snapshot, const Filter& filter, TimePoint deadline) {

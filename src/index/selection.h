@@ -41,7 +41,9 @@ std::vector<SelectedRow> list_visible_rows(const IndexSnapshot& snapshot, const 
 // memory has changed in a row that a list has read, in the deletion marks or, with uses_attributes, in the
 // metadata of a row that is not deleted. The scrub repairs that damage.
 [[nodiscard]] Status verify_selection(const IndexSnapshot& snapshot, bool uses_attributes);
-// The same if only filter has read metadata. It verifies no more of a table than the filter needs.
-[[nodiscard]] Status verify_filtered_selection(const IndexSnapshot& snapshot, const Filter& filter);
+// The same if only filter has read metadata. It verifies no more of a table than the filter needs, except in
+// the segments that have any of read_rows, whose other fields have been read too.
+[[nodiscard]] Status verify_filtered_selection(const IndexSnapshot& snapshot, const Filter& filter,
+                                               const SegmentRows& read_rows = {});
 
 }  // namespace driftless

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import json
-import os
 import socket
 import statistics
 import threading
@@ -137,24 +136,3 @@ def test_key_is_revoked_with_large_walls_and_a_slow_link_to_etcd(start_small_clu
         set_argument(cluster, "controller-0", "--etcd", f"http://{proxy.address}")
         cluster.start_processes("controller-0")
         assert holds_within(lambda: admin.send_request("DELETE", "/v1/keys/bob").status == 200, 25)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 216: it checksums the values of all fields"
-)
-def test_grouped_count_without_matches_takes_no_time_for_each_value(start_small_cluster):
-    cluster = start_small_cluster()
-    passages = [
-        {
-            "id": f"p{index}",
-            "text": "Rent.",
-            "metadata": {"kind": "lease", "serial": [os.urandom(24).hex() for _ in range(16)]},
-        }
-        for index in range(50_000)
-    ]
-    cluster.client.load_passages(passages, 5000)
-
-    def measure_count_s(**fields):
-        return measure_median_s(lambda: cluster.client.count_passages({"kind": "none"}, **fields), 101)
-
-    assert measure_count_s(group_by="kind") < 2 * measure_count_s()

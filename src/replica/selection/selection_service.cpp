@@ -80,6 +80,17 @@ Result<std::optional<Filter>> parse_metadata_filter(const ReplicaHost& host,
   });
 }
 
+bool reads_values(const proto::SelectRequest& request) {
+  return !request.group_field().empty() || !request.distinct_field().empty();
+}
+
+// Without a filter, any metadata may have been read.
+Status verify_result(const IndexSnapshot& snapshot, const std::optional<Filter>& filter,
+                     const SegmentRows& read_rows) {
+  return filter ? verify_filtered_selection(snapshot, *filter, read_rows)
+                : verify_selection(snapshot, /*uses_attributes=*/true);
+}
+
 Status count_matches(TextWorkers& workers, const SelectedShard& shard, const ShardStore& store,
                      const proto::SelectRequest& request, const std::optional<Filter>& filter,
                      const TextBudget& budget, proto::SelectResponse& response) {
@@ -87,9 +98,11 @@ Status count_matches(TextWorkers& workers, const SelectedShard& shard, const Sha
                                           : select_text_matches(workers, shard, request, budget);
   DRIFTLESS_RETURN_IF_ERROR(rows);
   response.set_match_count(count_visible_rows(*shard.snapshot, *rows));
-  return request.group_field().empty() && request.distinct_field().empty()
-             ? Status()
-             : count_values(*shard.snapshot, store, *rows, request, budget.deadline, response);
+  if (!reads_values(request)) {
+    return verify_result(*shard.snapshot, filter, {});
+  }
+  DRIFTLESS_RETURN_IF_ERROR(count_values(*shard.snapshot, store, *rows, request, budget.deadline, response));
+  return verify_result(*shard.snapshot, filter, *rows);
 }
 
 Status list_matches(TextWorkers& workers, const SelectedShard& shard, const proto::SelectRequest& request,
@@ -130,13 +143,15 @@ Result<std::string> select_passages(TextWorkers& workers, const ReplicaDataPoint
   const Result<std::optional<Filter>> filter =
       parse_metadata_filter(workers.get_host(), request, budget.deadline);
   DRIFTLESS_RETURN_IF_ERROR(filter);
-  DRIFTLESS_RETURN_IF_ERROR(
-      request.limit() == 0 ? count_matches(workers, shard, *data->store, request, *filter, budget, response)
-                           : list_matches(workers, shard, request, *filter, budget, response));
-  DRIFTLESS_RETURN_IF_ERROR(*filter && request.group_field().empty() && request.distinct_field().empty() &&
-                                    !request.has_order()
-                                ? verify_filtered_selection(*snapshot->index, **filter)
-                                : verify_selection(*snapshot->index, /*uses_attributes=*/true));
+  if (request.limit() == 0) {
+    DRIFTLESS_RETURN_IF_ERROR(
+        count_matches(workers, shard, *data->store, request, *filter, budget, response));
+  } else {
+    DRIFTLESS_RETURN_IF_ERROR(list_matches(workers, shard, request, *filter, budget, response));
+    DRIFTLESS_RETURN_IF_ERROR(reads_values(request) || request.has_order()
+                                  ? verify_selection(*snapshot->index, /*uses_attributes=*/true)
+                                  : verify_result(*snapshot->index, *filter, {}));
+  }
   if (!snapshot->is_still_verified() || data->is_discarded) {
     return make_unverified_error();
   }

@@ -160,6 +160,15 @@ TEST(FilteredVerificationTest, finds_the_damage_that_a_filter_can_read_and_skips
   postings.back() ^= 1;
   entries[entries.size() - 100] ^= 1;
   EXPECT_TRUE(is_verified(filters[0]));
+  // A grouped count reads the other fields of its matches.
+  const auto is_grouped_count_verified = [&](const char* text) {
+    const auto filter = make_filter(text);
+    return verify_filtered_selection(*snapshot, *filter,
+                                     select_rows(*snapshot, *filter, TimePoint::max()).value())
+        .has_value();
+  };
+  EXPECT_FALSE(is_grouped_count_verified(filters[0]));
+  EXPECT_TRUE(is_grouped_count_verified(R"({"a":"nothing"})"));
   EXPECT_FALSE(is_verified(R"({"z":"nobody"})"));
   entries.front() ^= 1;
   EXPECT_FALSE(is_verified(R"({"a":"nothing"})"));
