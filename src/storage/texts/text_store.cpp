@@ -671,10 +671,16 @@ Status TextStore::publish_pack(TextPackWriter& writer) {
     DRIFTLESS_RETURN_IF_ERROR(tables_.sync_directory(get_pack_directory(tables_, shard_)));
   }
   auto pack = TextPack::open(tables_, shard_, pack_index);
+  if (pack && (*pack)->has_open_read_error()) {
+    pack = TextPack::open(tables_, shard_, pack_index);
+  }
   DRIFTLESS_RETURN_IF_ERROR(pack);
   if (!(*pack)->is_readable()) {
-    return tables_.report_corruption(
-        fmt::format("cannot read back pack {} of shard {}", pack_index, to_underlying(shard_)));
+    const std::string message =
+        fmt::format("cannot read back pack {} of shard {}", pack_index, to_underlying(shard_));
+    // A read error proves no damage, so the node only reopens its database.
+    return (*pack)->has_open_read_error() ? tables_.check_status(rocksdb::Status::IOError(message))
+                                          : tables_.report_corruption(message);
   }
   const std::shared_ptr<const PackList> old_packs = get_packs();
   set_pack(pack_index, *pack);

@@ -41,18 +41,24 @@ Version choose_segment_end(Version begin, Version version_limit) {
   return version_limit;
 }
 
-// False if the segment belongs to another history of the shard, or if nothing shows that it does not.
+// False if the segment belongs to another history of the shard, or if nothing shows that it does not. Two
+// histories share a prefix, so a sample confirms only the versions up to its own.
 Result<bool> matches_history(const WordSegment& segment, const ShardView& view) {
-  bool has_live_sample = false;
+  Version confirmed_end = 0;
   for (const auto& sample : segment.get_header().samples()) {
     const Result<std::optional<PassageRecord>> record = view.find_record(Version{sample.version()});
     DRIFTLESS_RETURN_IF_ERROR(record);
     if (*record && (*record)->text_hash != sample.text_hash()) {
       return false;
     }
-    has_live_sample = has_live_sample || record->has_value();
+    confirmed_end = *record ? sample.version() + 1 : confirmed_end;
   }
-  return has_live_sample && segment.get_end() <= view.get_state().last_version() + 1;
+  bool is_valid = confirmed_end != 0 && segment.get_end() <= view.get_state().last_version() + 1;
+  if (is_valid) {
+    DRIFTLESS_RETURN_IF_ERROR(view.visit_records(
+        {confirmed_end, segment.get_end()}, [&](PassageRecord& /*record*/) { return is_valid = false; }));
+  }
+  return is_valid;
 }
 
 // Stops once builder is full. Omits each damaged text, which requests then try to read.

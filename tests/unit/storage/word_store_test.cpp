@@ -149,6 +149,27 @@ TEST(WordStoreTest, drops_a_file_of_another_history) {
   EXPECT_EQ(storage.count_postings("rent"), 1023);
 }
 
+TEST(WordStoreTest, drops_a_file_whose_history_diverges_after_its_last_live_sample) {
+  WordStorage storage;
+  WordStorage other;
+  for (WordStorage* each : {&storage, &other}) {
+    each->put_passages(1000);
+    Edits edits;
+    while (edits.size() < 23) {
+      edits.emplace_back(fmt::format("late{}", edits.size()), each == &storage ? "payable" : "waived");
+    }
+    each->commit(make_write("", edits));
+    each->build_segments();
+  }
+  storage.commit(make_write("", {{"late22", ""}}));
+  const std::string name = "000000000000.words";
+  ASSERT_TRUE(
+      write_file_atomically(storage.get_word_path() / name, read_file(other.get_word_path() / name).value()));
+  storage.build_segments();
+  EXPECT_EQ(storage.count_postings("waived"), 0);
+  EXPECT_EQ(storage.count_postings("payable"), 22);
+}
+
 TEST(WordStoreTest, an_erasure_waits_for_the_segments_of_deleted_passages) {
   WordStorage storage;
   storage.put_passages(1100);
