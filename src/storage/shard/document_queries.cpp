@@ -1,7 +1,10 @@
 #include "storage/shard/document_queries.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "common/cluster_version.h"
+#include "common/concurrency/mutex.h"
 #include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
 #include "query/filter.h"
@@ -44,7 +47,33 @@ struct VisiblePassages {
   std::vector<uint32_t> indexes;  // From the start of the page, and one more than its limit.
   uint64_t text_hash = 0;
   uint64_t metadata_hash = 0;
+  uint64_t stored_text_hash = 0;  // Unlike text_hash, it covers the pages and the clauses.
 };
+
+// The row lacks this sum. It is cached, because each page of a read would otherwise read all of the
+// document's records. Every write of the document changes the row, and so the cache's key.
+Result<uint64_t> sum_stored_text_hashes(const StoreReader& reader, const std::string& document_id,
+                                        const proto::DocumentRow& row) {
+  constexpr size_t kMaxCachedSumCount = 4096;
+  static Mutex mutex;
+  static absl::flat_hash_map<ValueDigest, uint64_t> sums;
+  const ValueDigest key = compute_value_digest(
+      fmt::format("{} {} {} {}", row.last_version(), row.text_hash(), row.metadata_hash(), document_id));
+  if (const MutexLock lock(mutex); sums.contains(key)) {
+    return sums.at(key);
+  }
+  uint64_t sum = 0;
+  DRIFTLESS_RETURN_IF_ERROR(visit_document_records(reader, document_id, list_passage_indexes(row),
+                                                   [&](uint32_t index, const PassageRecord& record) {
+                                                     sum += hash_passage_value(index, record.text_hash);
+                                                     return true;
+                                                   }));
+  const MutexLock lock(mutex);
+  if (sums.size() == kMaxCachedSumCount) {
+    sums.clear();
+  }
+  return sums[key] = sum;
+}
 
 Result<VisiblePassages> select_visible_passages(const StoreReader& reader, const proto::DocumentRow& row,
                                                 const proto::DocumentPageRequest& request,
@@ -58,9 +87,11 @@ Result<VisiblePassages> select_visible_passages(const StoreReader& reader, const
           ? row.groups_size()
           : std::ranges::count_if(row.groups(), is_visible, &proto::DocumentRow::MetadataGroup::metadata);
   if (visible_group_count == row.groups_size() && (filter.conditions.empty() || !row.groups().empty())) {
-    return VisiblePassages{!row.index_bounds().empty(),
-                           list_passage_indexes(row, request.start_index(), max_count), row.text_hash(),
-                           row.metadata_hash()};
+    return sum_stored_text_hashes(reader, request.document_id(), row).map([&](uint64_t stored_text_hash) {
+      return VisiblePassages{!row.index_bounds().empty(),
+                             list_passage_indexes(row, request.start_index(), max_count), row.text_hash(),
+                             row.metadata_hash(), stored_text_hash};
+    });
   }
   VisiblePassages visible;
   if (visible_group_count == 0 && !row.groups().empty()) {
@@ -77,6 +108,7 @@ Result<VisiblePassages> select_visible_passages(const StoreReader& reader, const
         if (metadata_digest != 0) {
           visible.has_passage = true;
           visible.text_hash += hash_passage_value(index, record.text_digest);
+          visible.stored_text_hash += hash_passage_value(index, record.text_hash);
           visible.metadata_hash += hash_passage_value(index, metadata_digest);
           if (index >= request.start_index() && visible.indexes.size() < max_count) {
             visible.indexes.push_back(index);
@@ -134,8 +166,11 @@ Result<proto::DocumentPageResponse> read_document_page(const Tables& tables, con
     response.set_is_incomplete(visible->has_passage);
     return response;
   }
+  // Until the upgrade is finalized, a replica of release 0.3.0 may serve the next page.
+  const uint64_t text_hash =
+      visible->text_hash + (has_cluster_version(ClusterVersion::kRelease040) ? visible->stored_text_hash : 0);
   response.set_digest(encode_value_digest(
-      compute_value_digest(Key().append(visible->text_hash).append(visible->metadata_hash).view())));
+      compute_value_digest(Key().append(text_hash).append(visible->metadata_hash).view())));
   const std::span indexes =
       std::span(visible->indexes).first(std::min<size_t>(visible->indexes.size(), request.limit()));
   Status status;
