@@ -296,3 +296,26 @@ def test_copy_from_another_source_is_not_stored_outside_a_later_wall(workspace, 
         assert "the bytes of room/bid.txt" in workspace.expect_refusal(source, access="open", office="paris")
     workspace.load_files("other", "--sync", access="open", office="paris")
     assert workspace.list_documents()["other/copy.txt"] == {"access": "restricted", "office": "paris"}
+
+
+def test_row_that_a_load_with_arguments_has_declared_is_no_later_wall(workspace):
+    for names, flags in ((["acme", "globex"], []), (["globex"], ["--sync"])):
+        for path in workspace.directory.glob("room/*"):
+            path.unlink()
+        for name in names:
+            workspace.write_file(f"room/{name}.txt", f"Binds {name}.")
+        workspace.write_file(
+            "list.csv", "\n".join(["path,client", *(f"{name}.txt,{name}" for name in names)])
+        )
+        workspace.load_files("--manifest=list.csv", "room", *flags)
+        workspace.create_key("read", client="acme")
+    assert list(workspace.list_documents()) == ["room/globex.txt"]
+
+
+def test_move_of_equal_files_is_refused_if_one_was_amended(workspace):
+    for name in "ab":
+        workspace.write_file(f"room/old/{name}.txt", "Pay to account 12345.")
+    workspace.load_files("room")
+    workspace.write_document("room/old/b.txt", "Pay to account X.")
+    (workspace.directory / "room/old").rename(workspace.directory / "room/new")
+    assert "amendment" in workspace.expect_refusal("room", "--sync")

@@ -19,6 +19,8 @@ namespace json = boost::json;
 // A sync needs a confirmation to delete more documents than both of these.
 constexpr size_t kMaxUnconfirmedDeleteCount = 20;
 constexpr size_t kMaxUnconfirmedDeletePercent = 10;
+// Each link adds 34 bytes to the metadata.
+constexpr size_t kMaxLinkedOriginCount = 8;
 
 const std::string& get_stored_bytes(const StoredFile& stored) {
   return stored.get_first_document().record.bytes_digest;
@@ -53,6 +55,10 @@ bool are_from_one_move(const StoredFile& left, const StoredFile& right) {
 // Whether copy was copied from document, which belongs to origin and has not changed since.
 bool is_current_copy(const ListedDocument* copy, const StoredFile& origin, const ListedDocument& document) {
   return copy != nullptr && std::ranges::count(copy->record.links, make_move_link(origin, document)) != 0;
+}
+
+bool is_amended(const ListedDocument& document) {
+  return document.text_hash != document.record.text_hash;
 }
 
 bool have_equal_user_fields(const ListedDocument& left, const ListedDocument& right) {
@@ -143,6 +149,7 @@ class LoadPlanner {
       unidentified_file_ = &file;
     }
     declared_metadata_.insert(file.converted_metadata);
+    ++file_counts_[file.bytes_digest];
   }
 
   void find_vacated_files() {
@@ -269,7 +276,7 @@ class LoadPlanner {
     }
   }
 
-  // Sets the predecessors. Returns false if the origins differ in their metadata.
+  // Sets the predecessors. Returns false if the origins differ in their metadata or their amendments.
   bool merge_origins(FileState& state) const {
     BySuffix<const StoredFile*> chosen_files;
     for (const StoredState* origin : state.origins) {
@@ -287,19 +294,30 @@ class LoadPlanner {
               (chosen_document.has_wall_on_id && document.has_wall_on_id)) {
             return false;
           }
-          chosen = document.has_wall_on_id ? origin->stored : chosen;
+          if (chosen_document.text_hash != document.text_hash &&
+              (is_amended(chosen_document) || is_amended(document)) &&
+              !are_from_one_move(*chosen, *origin->stored)) {
+            return false;
+          }
+          const bool is_only_amended =
+              is_amended(document) && !is_amended(chosen_document) && !chosen_document.has_wall_on_id;
+          chosen = document.has_wall_on_id || is_only_amended ? origin->stored : chosen;
         }
         if (document.has_mixed_metadata) {
           return false;
         }
       }
     }
+    // A link supersedes its origin, which another file with these bytes may still need.
+    const bool links_all_origins =
+        file_counts_.at(state.file->bytes_digest) == 1 && state.origins.size() <= kMaxLinkedOriginCount;
     for (const auto& [suffix, stored] : chosen_files) {
       const ListedDocument* document = stored->find_document(suffix);
       Predecessor& predecessor = state.predecessors[suffix] = {document, list_move_links(*stored, *document)};
       for (const StoredState* origin : state.origins) {
         const ListedDocument* other = origin->stored->find_document(suffix);
-        if (origin->stored != stored && other != nullptr && are_from_one_move(*origin->stored, *stored)) {
+        if (origin->stored != stored && other != nullptr &&
+            (links_all_origins || are_from_one_move(*origin->stored, *stored))) {
           predecessor.links.push_back(make_move_link(*origin->stored, *other));
           predecessor.versions.push_back(other);
         }
@@ -316,9 +334,9 @@ class LoadPlanner {
       ids.insert(origin->stored->id);
     }
     state.refusal = fmt::format(
-        "the file has moved from {}, whose passages differ in their metadata: make that equal with an "
-        "update, "
-        "or pass --allow-wall-removal to store only the declared metadata",
+        "the file has moved from {}, whose passages differ in their metadata or in an amendment: make them "
+        "equal, delete all but one, or pass --allow-wall-removal to store only the file and its declared "
+        "metadata",
         fmt::join(ids, " or "));
   }
 
@@ -568,6 +586,7 @@ class LoadPlanner {
   absl::flat_hash_map<std::string, std::vector<StoredState*>> vacated_files_;
   absl::flat_hash_map<std::string, std::vector<const StoredFile*>> walled_files_;
   absl::flat_hash_map<std::string, std::vector<const StoredFile*>> copies_;  // By MoveLink::origin_key.
+  absl::flat_hash_map<std::string, size_t> file_counts_;                     // By the digest of their bytes.
   absl::flat_hash_set<std::string> vacated_keys_;
   absl::flat_hash_set<std::string> declared_metadata_;
   absl::flat_hash_set<const SourceFile*> deferred_files_;

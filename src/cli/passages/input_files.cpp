@@ -187,7 +187,9 @@ Result<InputFiles> select_manifest_files(const std::vector<std::string>& argumen
   for (InputFile& file : *files) {
     fs::path path = locate_entry(file.path);
     listed_paths.insert(path);
-    file.is_partial_load = !options.is_sync || argument_paths.contains(path.native());
+    // The row is the source's declaration in any load, but --metadata may be only this one's.
+    file.is_partial_load =
+        !options.metadata.empty() && (!options.is_sync || argument_paths.contains(path.native()));
     while (!argument_paths.contains(path.native()) && path.has_relative_path()) {
       path = path.parent_path();
     }

@@ -25,6 +25,7 @@ struct Contract {
   bool is_stored = false;
   bool is_tagged = false;
   bool is_redacted = false;
+  bool has_redaction = false;  // Of any version.
   bool is_walled = false;
   // An update during a sync reaches a moved copy only when a sync has finished.
   bool has_pending_update = false;
@@ -369,6 +370,7 @@ class SyncSimulation {
       }
     }
     (kind == 0 ? contract.is_walled : kind == 1 ? contract.is_tagged : contract.is_redacted) = true;
+    contract.has_redaction |= contract.is_redacted;
     contract.has_pending_update |= !syncs_.empty();
   }
 
@@ -418,6 +420,11 @@ class SyncSimulation {
       if (contracts_[number].is_walled) {
         document.metadata["access"] = "restricted";
       }
+      if (contracts_[number].has_redaction &&
+          (contracts_[number].has_link || contracts_[number].is_redacted) &&
+          !document.metadata.contains(kAttachmentField)) {
+        document.text = fmt::format("{} {} redacted.", number, parse_text(document.text).version);
+      }
     }
     std::vector<std::string> ids;
     for (auto& [id, document] : store_.get_documents()) {
@@ -446,8 +453,8 @@ class SyncSimulation {
     for (int count = 0; !run_whole_sync().first.empty() && !testing::Test::HasFailure(); ++count) {
       ASSERT_LT(count, kPathCount) << "the advice does not end the refusals";
       ASSERT_TRUE(std::ranges::any_of(contracts_, [](const Contract& contract) {
-        return contract.is_walled ||
-               (contract.is_tagged && (contract.has_link || contract.has_pending_update));
+        return contract.is_walled || ((contract.is_tagged || contract.has_redaction) &&
+                                      (contract.has_link || contract.has_pending_update));
       })) << "a sync needs an operator without a reason";
       follow_advice();
     }
