@@ -1,5 +1,7 @@
 # Files that move within a sync
 
+[sync-planner.md](sync-planner.md) has replaced this design.
+
 ## Problem
 
 A file's ID is its path. After `update --set access=restricted` and a rename, `load --sync` stored the file under its new ID with the declared

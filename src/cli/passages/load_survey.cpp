@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kFilesPerSurveyTask = 8;
 constexpr size_t kFilesPerLookup = 500;
+constexpr size_t kMaxConcurrentLookupCount = 4;
 
 std::vector<FileNames> list_input_names(const InputFiles& inputs) {
   std::vector<FileNames> all_names(inputs.files.size() + inputs.skipped_files.size());
@@ -132,29 +133,36 @@ Status find_unmatched_files(StoredFileReader& stored, LoadSurvey& survey) {
       indexes.push_back(index);
     }
   }
-  for (std::span rest(indexes); !rest.empty();) {
-    const std::span group = rest.first(std::min(rest.size(), kFilesPerLookup));
-    rest = rest.subspan(group.size());
-    std::vector<FileQuery> queries;
-    std::vector<size_t> file_indexes;  // By query.
-    std::vector<std::vector<FileQuery>> queries_by_file(group.size());
-    run_in_parallel(group.size(), kFilesPerSurveyTask, [&](size_t first_index, size_t count) {
-      for (size_t index = first_index; index < first_index + count; ++index) {
-        queries_by_file[index] = list_file_queries(survey.names[group[index]]);
-      }
-    });
-    for (size_t index = 0; index < group.size(); ++index) {
-      std::ranges::move(queries_by_file[index], std::back_inserter(queries));
-      file_indexes.resize(queries.size(), group[index]);
-    }
-    const Result<std::vector<bool>> are_hidden = stored.find_documents(queries);
-    DRIFTLESS_RETURN_IF_ERROR(are_hidden);
-    for (size_t index = 0; index < queries.size(); ++index) {
-      if ((*are_hidden)[index]) {
-        survey.hidden_indexes.insert(file_indexes[index]);
-      }
-    }
-  }
+  std::mutex mutex;
+  Status status;
+  const StoredFileReader empty_reader = stored.copy_settings();
+  ThreadPool helpers("file-lookup", kMaxConcurrentLookupCount - 1);
+  run_in_parallel(helpers, kMaxConcurrentLookupCount - 1, indexes.size(), kFilesPerLookup,
+                  [&](size_t first_index, size_t count) {
+                    if (const std::lock_guard lock(mutex); !status) {
+                      return;
+                    }
+                    std::vector<FileQuery> queries;
+                    std::vector<size_t> file_indexes;  // By query.
+                    for (const size_t index : std::span(indexes).subspan(first_index, count)) {
+                      std::ranges::move(list_file_queries(survey.names[index]), std::back_inserter(queries));
+                      file_indexes.resize(queries.size(), index);
+                    }
+                    StoredFileReader reader = empty_reader;
+                    const Result<std::vector<bool>> are_hidden = reader.find_documents(queries);
+                    const std::lock_guard lock(mutex);
+                    if (!are_hidden) {
+                      status = tl::unexpected(are_hidden.error());
+                      return;
+                    }
+                    stored.add_results(std::move(reader));
+                    for (size_t index = 0; index < queries.size(); ++index) {
+                      if ((*are_hidden)[index]) {
+                        survey.hidden_indexes.insert(file_indexes[index]);
+                      }
+                    }
+                  });
+  DRIFTLESS_RETURN_IF_ERROR(status);
   if (!indexes.empty()) {
     survey.files = match_files(survey.names, stored.get_files());
   }

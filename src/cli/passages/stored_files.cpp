@@ -126,6 +126,14 @@ Result<std::vector<bool>> StoredFileReader::find_documents(std::span<const FileQ
   return are_hidden;
 }
 
+void StoredFileReader::add_results(StoredFileReader other) {
+  wall_fields_ = std::move(other.wall_fields_);
+  files_.merge(other.files_);
+  for (auto& [id, file] : other.files_) {
+    files_.at(id).documents.merge(file.documents);
+  }
+}
+
 Result<json::array> read_stored_passages(GatewayClient& client, const std::string& id) {
   return read_passage_pages(client, id).map(select_text_members);
 }

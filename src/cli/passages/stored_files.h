@@ -35,6 +35,11 @@ class StoredFileReader {
   // source.
   [[nodiscard]] Result<std::vector<bool>> find_documents(std::span<const FileQuery> queries);
 
+  // Returns a reader without results, for another thread.
+  StoredFileReader copy_settings() const { return {client_, headers_, may_remove_walls_}; }
+  // other has found documents, and listed no source.
+  void add_results(StoredFileReader other);
+
   StoredFiles& get_files() { return files_; }
   // Those of the last reply that has named them.
   const WallFields& get_wall_fields() const { return wall_fields_; }
