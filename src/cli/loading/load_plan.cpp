@@ -182,10 +182,19 @@ class LoadPlanner {
     return found == copies_.end() ? std::span<const StoredFile* const>() : found->second;
   }
 
+  // Adds the document's links to the origins that are still stored, unless links has a newer one.
+  void add_remaining_links(const ListedDocument& document, std::vector<MoveLink>& links) const {
+    for (const MoveLink& link : document.record.links) {
+      if (vacated_keys_.contains(link.origin_key) &&
+          std::ranges::count(links, link.origin_key, &MoveLink::origin_key) == 0) {
+        links.push_back(link);
+      }
+    }
+  }
+
   std::vector<MoveLink> list_move_links(const StoredFile& origin, const ListedDocument& document) const {
     std::vector links{make_move_link(origin, document)};
-    std::ranges::copy_if(document.record.links, std::back_inserter(links),
-                         [&](const MoveLink& link) { return vacated_keys_.contains(link.origin_key); });
+    add_remaining_links(document, links);
     return links;
   }
 
@@ -234,6 +243,11 @@ class LoadPlanner {
                           !repeats_later_wall(document.metadata, *chosen.document, rules_.wall_fields);
           chosen.document = &document;
         }
+      }
+    }
+    for (auto& [suffix, chosen] : state.predecessors) {
+      if (const ListedDocument* own_document = own.find_document(suffix)) {
+        add_remaining_links(*own_document, chosen.links);
       }
     }
     if (is_ambiguous) {
