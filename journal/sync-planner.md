@@ -46,3 +46,17 @@ with two wall fields, attachments, updates, redactions, new readers, kills and t
 `test_wall_sequences.py` rejected one idea: deleting attachments before their e-mail left time for an update that reached only the e-mail.
 
 The final version passes 10,000 seeds of 250 steps, of which CI runs 400.
+
+## Cost
+
+3,000 text files of six clauses, in a cluster of four shards with one wall. The command and the cluster shared three cores of a busy Intel Xeon machine. Each build ran with its own
+servers, alternately, six times. The table has the median and the range in seconds.
+
+| Command | 0.3.0 | This build | Ratio |
+|---|---|---|---|
+| First load | 1.36 (1.31 to 1.53) | 1.62 (1.52 to 1.79) | 1.19 |
+| Second load | 1.67 (1.33 to 1.97) | 1.77 (1.63 to 2.10) | 1.06 |
+| Sync without changes | 0.54 (0.46 to 0.63) | 0.25 (0.20 to 0.29) | 0.47 |
+
+The lookups no longer overlap with the writes, and the search for walled copies took about 0.1 s. Earlier series gave 1.13 and 1.22 for the first load, and 1.21 with four concurrent
+lookups as now, so that change's gain is within the noise.
