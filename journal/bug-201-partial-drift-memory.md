@@ -25,7 +25,8 @@ that, but slow every search, so I did not try them.
 
 | Drift | Passages | 0.3.0 | Now |
 |---|---|---|---|
-| 30% | 4 million | 2.58 (after a restart, with the profiler) | 1.90 with the budget alone, and 1.70 with all changes of bug 204 |
+| 10% | 4 million | | 1.20 |
+| 30% | 4 million | 2.58 (after a restart, with the profiler) | 1.90 with the budget alone, and 1.70 and 1.77 with all changes of bug 204 |
 | 60% | 12 million | | 1.74 |
 | 100% | 4 million | 1.6 to 1.8 (the tester's, with 8 million) | 1.66 |
 

@@ -24,7 +24,10 @@ The disk's peak is about 2 GB of RocksDB's backlog, which follows the rate of wr
 | Instead of that option, a purge of dirty pages beyond a sixteenth of the memory. No compaction during bulk writes, smaller batches in builds, and one step a second during a rebuild. | 2.05 |
 | A budget of 1.5 times the live rows for merges during bulk updates | 1.97 |
 
-These are single runs with 4 million passages. I rejected the shorter decay because it also changes the allocator under searches. The purge does nothing below 700 MB of dirty pages on a node of the sizing.
+These are single runs with 4 million passages. Two further runs of the last took 1.98 and 2.09, so the margin to 2.11 is thin at this size, where the fixed buffers are
+three quarters of the steady memory. The peak is at the update's end. A delete of half the passages took 1.83.
+
+I rejected the shorter decay because it also changes the allocator under searches. The purge does nothing below 700 MB of dirty pages on a node of the sizing.
 
 I rejected changing a few shards at a time. It would shrink the buffers only with one replica, because a node also applies the steps of other primaries.
 
@@ -36,6 +39,8 @@ The primary throttles by its own state. A secondary with less room than its prim
 ## Cost
 
 The update took 36 s, against 43 s with the profiler. The node was idle 51 s later, against 36 s, because its compaction now follows the update. A throttled shard changes about 700 passages a second.
+
+The purge may slow the load of a small node. Three alternating loads of 1.5 million passages on contended cores took 96, 82 and 85 core-seconds of the node, against 79, 85 and 83 under 0.3.0.
 
 ## Tests
 
