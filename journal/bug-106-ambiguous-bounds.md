@@ -15,7 +15,8 @@ Any four digits were also read as a year, and six or eight digits only as an amo
 ## Fix
 
 A condition now also lists the stored values that the other reading would decide differently, and a request that meets one gets the 400 of an undecided value. For a bound without separators, those are found by binary
-search in each ascending sequence of numeric dates: the years, the months and days with the year first, and each month or day with the year last.
+search in each ascending sequence of numeric dates: the years, the months and days with the year first, and each month or day with the year last. The first version read stored numbers only in the bound's
+own order, so an independent tester (a model) still deleted `15012025` with `lt 20240601`.
 
 Walls ignore that list, so none shows more or less, and they keep their version of the value rules. `skip_unreadable` leaves such values out. In a logged filter it does so only with a new field,
 since replicas of two releases must apply an entry alike. Until the finalization, an update or delete that would skip such a match gets the 400 instead.

@@ -3,6 +3,7 @@
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "common/passages/document_id.h"
+#include "node/changes/change_service.h"
 #include "node/split_service.h"
 #include "replication/batch_compression.h"
 #include "replication/batch_passages.h"
@@ -39,10 +40,12 @@ Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch 
   return encode_write_payload(std::move(is_redacted ? expanded : batch));
 }
 
+// An update that has started on its anchor would stay half done, so only its steps wait for space.
 bool adds_data(const proto::WriteBatch& batch) {
+  const proto::FilterChangeStart& start = batch.filter_change().start();
   return !std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete) ||
          std::ranges::any_of(batch.documents(), &proto::DocumentMutation::has_replacement) ||
-         batch.filter_change().start().definition().has_update();
+         (start.definition().has_update() && !start.shard_versions().empty());
 }
 
 uint64_t get_epoch(const ReplicaDriver& driver) {
@@ -130,8 +133,7 @@ Result<ReplicaDataPointer> WriteService::admit_write(const proto::WriteRequest& 
   const Result<ReplicaDriver*> driver = find_primary(shard);
   DRIFTLESS_RETURN_IF_ERROR(driver);
   if (host_.is_disk_full(shard) && adds_data(request.batch())) {
-    return make_error(ErrorCode::kOverloaded, "the disks of shard {} are full, so it accepts only deletes",
-                      to_underlying(shard));
+    return make_full_disk_error(shard);
   }
   for (const proto::Mutation& mutation : request.batch().mutations()) {
     DRIFTLESS_RETURN_IF_ERROR(host_.check_shard_of_id(mutation.id(), shard));

@@ -104,30 +104,28 @@ class AmbiguityFinder {
   const BoundReadings& readings_;
 };
 
-void add_ambiguous_dates(AmbiguityFinder& finder, DateOrder order, const IntegerInterval& years) {
+// A stored number may have another order than the bounds.
+void add_ambiguous_dates(AmbiguityFinder& finder, const IntegerInterval& years) {
   const absl::CivilYear first_year(years.begin);
   const int64_t year_count = years.end - years.begin;
   finder.add_sequence(
       year_count, [&](int64_t index) { return first_year + index; }, [](auto year) { return year.year(); });
-  if (order == DateOrder::kYearMonthDay) {
-    finder.add_sequence(
-        12 * year_count, [&](int64_t index) { return absl::CivilMonth(first_year) + index; },
-        [](auto month) { return month.year() * 100 + month.month(); });
-    finder.add_sequence(
-        absl::CivilDay(first_year + year_count) - absl::CivilDay(first_year),
-        [&](int64_t index) { return absl::CivilDay(first_year) + index; },
-        [](auto day) { return day.year() * 10000 + day.month() * 100 + day.day(); });
-    return;
-  }
+  finder.add_sequence(
+      12 * year_count, [&](int64_t index) { return absl::CivilMonth(first_year) + index; },
+      [](auto month) { return month.year() * 100 + month.month(); });
+  finder.add_sequence(
+      absl::CivilDay(first_year + year_count) - absl::CivilDay(first_year),
+      [&](int64_t index) { return absl::CivilDay(first_year) + index; },
+      [](auto day) { return day.year() * 10000 + day.month() * 100 + day.day(); });
   // With the year last, only the numbers of one month or day of the year ascend with their dates.
   for (absl::CivilDay day(kLeapYear); day.year() == kLeapYear; ++day) {
-    const int64_t prefix =
-        order == DateOrder::kDayMonthYear ? day.day() * 100 + day.month() : day.month() * 100 + day.day();
-    finder.add_sequence(
-        year_count,
-        [&](int64_t index) { return absl::CivilDay(years.begin + index, day.month(), day.day()); },
-        [&](auto period) { return prefix * 10000 + period.year(); });
-    if (order == DateOrder::kMonthDayYear && day.day() == 1) {
+    for (const int64_t prefix : {day.day() * 100 + day.month(), day.month() * 100 + day.day()}) {
+      finder.add_sequence(
+          year_count,
+          [&](int64_t index) { return absl::CivilDay(years.begin + index, day.month(), day.day()); },
+          [&](auto period) { return prefix * 10000 + period.year(); });
+    }
+    if (day.day() == 1) {
       finder.add_sequence(
           year_count, [&](int64_t index) { return absl::CivilMonth(years.begin + index, day.month()); },
           [&](auto period) { return int64_t{day.month()} * 10000 + period.year(); });
@@ -143,7 +141,7 @@ std::vector<AttributeInterval> list_ambiguous_numbers(std::span<const Bound> bou
     if (const std::optional<BoundReadings> readings = read_bounds(bounds, order)) {
       AmbiguityFinder finder(intervals, *readings);
       for (const IntegerInterval& years : kUsualYearRanges) {
-        add_ambiguous_dates(finder, order, years);
+        add_ambiguous_dates(finder, years);
       }
     }
   }

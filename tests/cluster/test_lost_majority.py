@@ -49,3 +49,15 @@ def test_single_survivor_answers_reads_and_acknowledges_no_write(start_cluster):
     cluster.start_processes(NODES[1])
     wait_until(cluster.can_write_all_shards, "two replicas accept writes")
     assert [send_request(request).status for request in requests] == [200] * len(requests)
+
+
+def test_survey_of_an_update_fails_while_a_shard_lacks_its_majority(start_cluster):
+    """Otherwise the update would start on the other shards, and stay half done. A dry run is only a survey."""
+    cluster = start_cluster(shards=1, controllers=1)
+    cluster.client.put_passage("lease", "Signed.", {"matter": "m1"})
+    cluster.wait_until_verified()
+    cluster.kill_processes(*NODES[1:])
+    run_unblock_command(cluster, *NODES[1:])
+    assert_passage_ids(cluster, {"lease"})
+    body = {"filter": {"matter": "m1"}, "set": {"state": "sealed"}, "dry_run": True}
+    cluster.client.send_request("POST", "/v1/update", body).expect_error(503)

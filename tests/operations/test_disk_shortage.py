@@ -75,3 +75,26 @@ def test_snapshot_waits_for_disk_space(start_cluster):
     cluster.wait_until_verified()
     assert_passage_ids(cluster, ids | {"new"})
     assert "taking all replicas out" not in cluster.read_log("node-2")
+
+
+def test_update_starts_on_no_shard_while_one_is_full(start_cluster):
+    cluster = start_cluster(shards=2, replicas=1, nodes=2, gateways=1, controllers=1)
+    client = cluster.client
+    client.load_passages([{"id": f"p{index}", "text": "Lease", "metadata": {"n": 1}} for index in range(20)])
+    client.declare_field("state")
+    with DiskFaults(cluster, "node-1") as faults:
+        fill_disk(faults)
+        wait_for_shortage(cluster, "1 shards refuse writes")
+        wait_until(
+            lambda: (
+                client.send_request(
+                    "POST", "/v1/update", {"filter": {"n": 1}, "set": {"n": 1}, "dry_run": True}
+                ).status
+                == 429
+            ),
+            "the primary knows that its disk is full",
+        )
+        for key in "abcdef":  # The key decides which shard is the anchor.
+            body = {"filter": {"n": 1}, "set": {"state": "sealed"}}
+            client.send_request("POST", "/v1/update", body, {"Idempotency-Key": key}).expect_error(429)
+    assert client.count_passages({"state": "sealed"}) == 0

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/cluster_version.h"
 #include "common/random_id.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/schema/schema_access.h"
@@ -108,6 +109,12 @@ Task<Status> run_driver(const GatewayContext& context, std::optional<FieldDeclar
 }
 
 Task<> commit_fence(const GatewayContext& context, Callback<void(Status)> on_done) {
+  // A driver of 0.3.0 starts over after a fence, and may then commit a declaration that it reports as
+  // refused.
+  if (!has_cluster_version(ClusterVersion::kRelease040)) {
+    on_done({});
+    co_return;
+  }
   Result<proto::SchemaState> state = co_await read_schema_state(context, kSchemaShard, kStepTimeout);
   if (const auto fence = state ? make_declaration_fence(*state) : std::nullopt) {
     state = co_await change_shard(context, kSchemaShard, *fence);

@@ -84,7 +84,7 @@ Result<size_t> check_new_metadata(const ShardView& view, ChangeCache& cache,
 }
 
 Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
-                                                const FilterChangeSurveyRequest& request,
+                                                const FilterChangeSurveyRequest& request, bool is_disk_full,
                                                 TimePoint deadline) {
   DRIFTLESS_RETURN_IF_ERROR(data.check_restore_finished());
   const auto view = create_shard_view(data);
@@ -99,6 +99,9 @@ Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
   if (!request.has_definition() ||
       response.outcome().progress().stage() != proto::FilterChangeProgress::UNKNOWN) {
     return response;
+  }
+  if (is_disk_full && request.definition().has_update()) {
+    return make_full_disk_error(ShardId{request.shard()});
   }
   const Result<ChangeRulePointer> rule = ChangeRule::parse(request.definition());
   DRIFTLESS_RETURN_IF_ERROR(rule);
@@ -181,14 +184,14 @@ void ChangeService::register_methods(RpcServer& server) {
 }
 
 template <typename Response>
-void ChangeService::run_after_fence(uint32_t shard, Responder<Response> respond,
+void ChangeService::run_after_fence(uint32_t shard, ReadScope scope, Responder<Response> respond,
                                     Callback<void(ReplicaDataPointer, Responder<Response>)> on_fenced) {
   ReplicaDriver* driver = host_.find_replica(ShardId{shard});
   if (driver == nullptr) {
     respond(make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}", shard));
     return;
   }
-  driver->fence([respond = driver->withhold_until_stable(std::move(respond)),
+  driver->fence([respond = driver->withhold_until_stable(std::move(respond), scope),
                  on_fenced = std::move(on_fenced)](Result<ReplicaDataPointer> data) mutable {
     if (data) {
       on_fenced(std::move(*data), std::move(respond));
@@ -209,17 +212,19 @@ void ChangeService::handle_survey(FilterChangeSurveyRequest request,
     return;
   }
   run_after_fence<FilterChangeSurveyResponse>(
-      shard, std::move(respond),
+      shard, ReadScope::kWriteOutcomes, std::move(respond),
       [this, deadline, memory = std::move(memory), request = std::move(request)](ReplicaDataPointer data,
                                                                                  auto reply) mutable {
         const FlowId flow_id{hash_bytes(request.change_id())};
         const bool is_awaiting_split =
             has_cluster_version(ClusterVersion::kRelease040) &&
             find_requested_stage(host_.get_view(), ShardId{request.shard()}) == proto::SPLIT_SEALED;
+        const bool is_disk_full = host_.is_disk_full(ShardId{request.shard()});
         readers_.submit(
-            [deadline, is_awaiting_split, memory = std::move(memory), data = std::move(data),
+            [deadline, is_awaiting_split, is_disk_full, memory = std::move(memory), data = std::move(data),
              request = std::move(request), reply = std::move(reply)]() mutable {
-              Result<FilterChangeSurveyResponse> response = survey_shard(*data, request, deadline);
+              Result<FilterChangeSurveyResponse> response =
+                  survey_shard(*data, request, is_disk_full, deadline);
               if (response) {
                 response->set_is_awaiting_split(is_awaiting_split);
               }
@@ -234,7 +239,7 @@ void ChangeService::handle_status(FilterChangeStatusRequest request,
   const uint32_t shard = request.shard();
   const TimePoint deadline = Clock::now() + kMaxStatusWait;
   run_after_fence<FilterChangeStatusResponse>(
-      shard, std::move(respond),
+      shard, ReadScope::kWriteOutcomes, std::move(respond),
       [this, deadline, request = std::move(request)](ReplicaDataPointer data, auto reply) mutable {
         wait_for_progress(std::move(data), std::move(request), deadline, std::move(reply));
       });
@@ -244,7 +249,8 @@ void ChangeService::handle_revoked_changes(proto::RevokedChangesRequest request,
                                            Responder<proto::RevokedChangesResponse> respond) {
   const uint32_t shard = request.shard();
   run_after_fence<proto::RevokedChangesResponse>(
-      shard, std::move(respond), [request = std::move(request)](const ReplicaDataPointer& data, auto reply) {
+      shard, ReadScope::kPassages, std::move(respond),
+      [request = std::move(request)](const ReplicaDataPointer& data, auto reply) {
         const std::shared_ptr<const proto::ShardState> state = data->store->share_state();
         proto::RevokedChangesResponse response;
         response.set_has_running_change(

@@ -8,6 +8,11 @@
 
 namespace driftless {
 
+inline tl::unexpected<Error> make_full_disk_error(ShardId shard) {
+  return make_error(ErrorCode::kOverloaded, "the disks of shard {} are full, so it accepts only deletes",
+                    to_underlying(shard));
+}
+
 // Used on the loop's thread, except for stop().
 class ChangeService {
  public:
@@ -18,7 +23,7 @@ class ChangeService {
 
  private:
   template <typename Response>
-  void run_after_fence(uint32_t shard, Responder<Response> respond,
+  void run_after_fence(uint32_t shard, ReadScope scope, Responder<Response> respond,
                        Callback<void(ReplicaDataPointer, Responder<Response>)> on_fenced);
   void handle_survey(proto::FilterChangeSurveyRequest request,
                      Responder<proto::FilterChangeSurveyResponse> respond);
