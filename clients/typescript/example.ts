@@ -4,9 +4,16 @@ import createClient from "openapi-fetch";
 import type { paths } from "./driftless.js";
 
 const client = createClient<paths>({ baseUrl: process.argv[2] ?? "http://127.0.0.1:7700" });
+// Every write gets a key, so that it is applied once even if a proxy repeats it.
+client.use({
+  onRequest({ request }) {
+    if (request.method !== "GET" && !request.headers.has("Idempotency-Key")) {
+      request.headers.set("Idempotency-Key", randomUUID());
+    }
+  },
+});
 
 const written = await client.POST("/v1/bulk", {
-  params: { header: { "Idempotency-Key": randomUUID() } },
   body: [
     { id: "a", text: "Either party may terminate on notice.", metadata: { type: "license" } },
     { id: "b", text: "Rent is due monthly.", metadata: { type: "lease" } },

@@ -55,3 +55,22 @@ def test_client_retries_only_the_searches_that_were_refused(monkeypatch):
     results = client.run_searches({"query": query} for query in "abc")
     assert [result.space for result in results] == ["1", "2", "1"]
     assert queries == [["a", "b", "c"], ["b"]]
+
+
+@pytest.mark.usefixtures("both_clients")
+def test_invalid_search_fails_only_itself(start_cluster):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, controllers=1)
+    cluster.client.put_passage("a", "Rent is due.", {"fee": 7})
+    invalid_searches = [
+        {"query": "rent", "filter": {"fee": float("nan")}},
+        {"query": "rent \udcfc"},
+        {"query": "rent", "filter": {"fee": object()}},
+        {"query": "rent", "timeout_ms": "1"},
+        {"query": "rent", "timeout_ms": 10**30},
+        {"query": "rent " * 500_000},
+    ]
+    searches = [search for invalid in invalid_searches for search in (invalid, {"query": "rent"})]
+    with Client(cluster.urls) as client:
+        results = list(client.run_searches(searches))
+    assert [type(result) for result in results[::2]] == [RequestError] * len(invalid_searches)
+    assert [result.hits[0].id for result in results[1::2]] == ["a"] * len(invalid_searches)

@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 from support.binary import REPOSITORY
+from support.proxy import TcpProxy
 
 PROJECT_DIRECTORY = REPOSITORY / "clients/typescript"
 
@@ -25,7 +26,10 @@ def test_generated_client_runs_without_edits(start_cluster, tmp_path):
     (tmp_path / "openapi.json").write_bytes(cluster.client.send_request("GET", "/openapi.json").body)
 
     run_command("npm", "--no-update-notifier", "run", "build")
-    assert (
-        run_command("node", "dist/example.js", cluster.urls[0]) == "a Either party may terminate on notice.\n"
-    )
+    with TcpProxy(cluster.urls[0].removeprefix("http://")) as proxy:
+        chunks = []
+        proxy.on_request = chunks.append
+        output = run_command("node", "dist/example.js", f"http://{proxy.address}")
+    assert output == "a Either party may terminate on notice.\n"
+    assert b"".join(chunks).lower().count(b"idempotency-key: ") == 2
     run_command("node", "dist/generated_client.js", cluster.urls[0])

@@ -4,8 +4,10 @@ import contextlib
 import gzip
 import importlib
 import json
+import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from support.binary import REPOSITORY, run_driftless
@@ -42,6 +44,26 @@ def gateway_links(secured):
     """The links from the load balancer to each gateway."""
     with contextlib.ExitStack() as stack:
         yield [stack.enter_context(TcpProxy(url.removeprefix("https://"))) for url in secured.cluster.urls]
+
+
+@pytest.fixture
+def unready_address(secured):
+    """The host and port of a TLS server that answers every request with a 503."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def refuse_request(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            self.send_error(503)
+
+        do_GET = do_POST = refuse_request
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(secured.tls_directory / "member.crt", secured.tls_directory / "member.key")
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=server.serve_forever).start()
+        yield server.server_address
+        server.shutdown()
 
 
 def map_gateways(gateway_links):
@@ -108,6 +130,31 @@ def test_haproxy_finds_the_gateways_healthy(
     stats = Client(f"http://{stats_address}")
     wait_until(lambda: stats.send_request("GET", "/;csv").body.count(b"L7OK,200") == 2, "both checks pass")
     check_writes_are_not_repeated(secured, gateway_links, tmp_path.name)
+
+
+def test_haproxy_closes_the_connections_of_an_unready_gateway(
+    secured, gateway_links, unready_address, start_program, adapt_example, tmp_path
+):
+    replacements = {
+        "bind :443": f"bind {get_proxy_address(secured)}",
+        " port 7702": "",
+        " crt /etc/haproxy/driftless/metrics.pem": "",
+        "/etc/haproxy/driftless": secured.tls_directory,
+    }
+    start_program("haproxy", "-f", adapt_example("haproxy.cfg", replacements | map_gateways(gateway_links)))
+    check_proxy(secured, tmp_path)
+    client = connect_to_proxy(secured)
+    client.send_request("GET", "/healthz").expect_json()
+    for link in gateway_links:  # The open connection keeps its target, and the checks get the new one.
+        link.target = unready_address
+
+    def is_disconnected():
+        try:
+            return client.send_request("GET", "/healthz").status != 200
+        except CONNECTION_ERRORS:
+            return True
+
+    wait_until(is_disconnected, "HAProxy closes the connection")
 
 
 def test_haproxy_checks_readiness_on_the_metrics_port(start_cluster, start_program, adapt_example, tmp_path):
@@ -214,6 +261,13 @@ def test_nginx_moves_searches_away_from_a_dead_gateway(nginx, secured, gateway_l
     for _ in gateway_links:
         assert client.send_request("GET", "/v1/cluster").status == 200
     assert all(client.search("notice")["hits"] for _ in range(4))
+
+
+def test_nginx_moves_searches_away_from_an_unready_gateway(nginx, secured, gateway_links, unready_address):
+    client = connect_to_proxy(secured)
+    gateway_links[0].target = unready_address
+    gateway_links[0].lose_next_responses()
+    assert all(client.search("notice")["hits"] for _ in range(12))
 
 
 def test_nginx_uses_a_gateway_that_has_returned_while_all_are_marked_as_failed(nginx, secured, gateway_links):

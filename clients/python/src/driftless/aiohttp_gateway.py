@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import math
 import selectors
 import socket
 import struct
 import sys
+import time
 import weakref
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -39,6 +41,7 @@ class Exchange:
 
     timeout_s: float
     transport: asyncio.Transport | None = None
+    protocol: Any = None
     has_timed_out: bool = False
     _timer: asyncio.TimerHandle | None = None
 
@@ -106,6 +109,11 @@ class ExchangeConnector(aiohttp.TCPConnector):
         super().__init__(**options)
         # A new connection can be readable too, because of TLS session tickets.
         self._used_protocols: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._retired_protocols: weakref.WeakSet[Any] = weakref.WeakSet()
+
+    def retire_connection(self, exchange: Exchange) -> None:
+        """Prevents further reuse. Closing it now could interrupt a request that has already taken it."""
+        self._retired_protocols.add(exchange.protocol)
 
     async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
         exchange = current_exchange.get()
@@ -113,10 +121,13 @@ class ExchangeConnector(aiohttp.TCPConnector):
         if exchange.transport is not None:
             raise aiohttp.ClientConnectionError("the connection was lost before the response")
         connection = await super().connect(*arguments, **options)
-        while connection.protocol in self._used_protocols and is_idle_connection_closed(connection.transport):
+        while connection.protocol in self._retired_protocols or (
+            connection.protocol in self._used_protocols and is_idle_connection_closed(connection.transport)
+        ):
             connection.close()
             connection = await super().connect(*arguments, **options)
         self._used_protocols.add(connection.protocol)
+        exchange.protocol = connection.protocol
         try:
             if connection.transport is None or connection.transport.is_closing():
                 raise aiohttp.ClientConnectionError("the connection was closed before the request")
@@ -131,6 +142,8 @@ class ExchangeConnector(aiohttp.TCPConnector):
 class AiohttpGateway(Gateway):
     _session: aiohttp.ClientSession | None = None
     _is_close_pending = False
+    # The monotonic time of the last timeout, unless a response has followed it.
+    _timeout_time_s = -math.inf
 
     async def close(self) -> None:
         """Closing the session would interrupt its open requests, so the last of them does that."""
@@ -150,15 +163,30 @@ class AiohttpGateway(Gateway):
         """A session needs a running event loop, which the constructor may lack."""
         if self._session is None:
             options: dict[str, Any] = {} if self._ssl_context is None else {"ssl": self._ssl_context}
-            connector = ExchangeConnector(limit=MAX_CONNECTION_COUNT, **options)
-            self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
+            self._connector = ExchangeConnector(limit=0, **options)
+            self._connection_semaphore = asyncio.Semaphore(MAX_CONNECTION_COUNT)
+            self._session = aiohttp.ClientSession(
+                connector=self._connector, cookie_jar=aiohttp.DummyCookieJar()
+            )
         return self._session
 
     async def _exchange_messages(self, request: Request, headers: dict[str, str]) -> Attempt:
+        """A request that waits for a connection fails with those ahead of it, and so moves to another gateway."""
+        session, queue_time_s = self._open_session(), time.monotonic()
+        async with self._connection_semaphore:
+            if self._timeout_time_s > queue_time_s:
+                return Attempt(
+                    failure=f"{self._url}: not sent, because the requests ahead of it have timed out"
+                )
+            return await self._send_on_connection(session, request, headers)
+
+    async def _send_on_connection(
+        self, session: aiohttp.ClientSession, request: Request, headers: dict[str, str]
+    ) -> Attempt:
         exchange = Exchange(request.timeout_s)
         token = current_exchange.set(exchange)
         try:
-            response = await self._open_session().request(
+            response = await session.request(
                 request.method,
                 URL(self._url.rstrip("/") + request.path, encoded=True),
                 data=request.body,
@@ -169,6 +197,8 @@ class AiohttpGateway(Gateway):
             body = await exchange.read_body(response)
         except (aiohttp.ClientError, asyncio.TimeoutError, OSError) as error:  # noqa: UP041 (Python 3.10)
             exchange.abort_connection()
+            if exchange.has_timed_out or isinstance(error, asyncio.TimeoutError):
+                self._timeout_time_s = time.monotonic()
             cause = f"no response within {request.timeout_s} s" if exchange.has_timed_out else error
             return Attempt(failure=f"{self._url}: {cause}", is_outcome_unknown=exchange.transport is not None)
         except BaseException:  # CancelledError, for example.
@@ -177,6 +207,9 @@ class AiohttpGateway(Gateway):
         finally:
             exchange.cancel_timer()
             current_exchange.reset(token)
+        self._timeout_time_s = -math.inf
+        if response.status == 503:  # A load balancer may connect the retry to another gateway.
+            self._connector.retire_connection(exchange)
         if response.status == 413:  # The server may have responded before it has read the body.
             exchange.abort_connection()
         return self._parse_response(response.status, response.reason or "", response.headers.get, body)

@@ -9,7 +9,7 @@ from pathlib import Path
 from driftless.gateway import Request
 from driftless.json_codec import encode_json
 from driftless.models import Filter, JsonObject
-from driftless.transport import Transport
+from driftless.transport import Transport, continue_change
 
 STEP_TIMEOUT_S = 120.0
 MARKER_NAME = "driftless-repository.json"
@@ -146,12 +146,19 @@ class BackupMethods:
 
     async def _send_steps(self, action: str, location: dict[str, str], body: JsonObject) -> list[JsonObject]:
         """Continues from each reply until one is finished, and returns them all."""
-        replies = []
+        replies: list[JsonObject] = []
+        has_started = False
         while True:
-            content = encode_json(body | {"repository": location})
-            reply = await self._transport.send_request(
-                Request("POST", f"/v1/backups/{action}", content, timeout_s=STEP_TIMEOUT_S)
+            request = Request(
+                "POST",
+                f"/v1/backups/{action}",
+                encode_json(body | {"repository": location}),
+                timeout_s=STEP_TIMEOUT_S,
+                unkeyed_change=None if action in ("list", "verify") else "repeatable",
             )
+            with continue_change(has_started):
+                reply = await self._transport.send_request(request)
+            has_started |= action == "create" or bool(reply.get("restored") or reply.get("removed"))
             replies.append(reply)
             if reply.get("finished", True):
                 return replies

@@ -97,7 +97,9 @@ class BlockingGateway(Gateway):
         except BaseException:  # KeyboardInterrupt, for example.
             abort_connection(connection)
             raise
-        if not response.will_close:
+        if response.status == 503:  # A load balancer may connect the retry to another gateway.
+            abort_connection(connection)
+        elif not response.will_close:
             set_reset_on_close(connection.sock, False)
             self._get_idle_connections().append(connection)
         return self._parse_response(response.status, response.reason, response.getheader, body)

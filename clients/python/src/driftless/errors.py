@@ -26,10 +26,14 @@ class UnavailableError(DriftlessError):
 
 
 class UnknownOutcomeError(DriftlessError):
-    """A write may or may not have been applied. Repeating it with idempotency_key applies it once."""
+    """A change may or may not have been applied. Repeating it with idempotency_key applies it once.
 
-    def __init__(self, message: str, idempotency_key: str) -> None:
-        super().__init__(f"outcome unknown: {message} (idempotency_key={idempotency_key})")
+    idempotency_key is None for a change that takes none, such as that of a wall. Read the state before repeating it.
+    """
+
+    def __init__(self, message: str, idempotency_key: str | None = None) -> None:
+        suffix = "" if idempotency_key is None else f" (idempotency_key={idempotency_key})"
+        super().__init__(f"outcome unknown: {message}{suffix}")
         self.idempotency_key = idempotency_key
 
 

@@ -9,6 +9,7 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from typing import Literal
 from urllib.parse import urlsplit
 
 from driftless.errors import RequestError
@@ -42,12 +43,16 @@ class Request:
     path: str
     body: bytes | None = None
     idempotency_key: str | None = None
-    """Set for every write."""
+    """Set for every write of passages."""
     timeout_s: float = 15.0
     """The longest silence of one gateway. A gateway itself retries a write for 10 s."""
     headers: dict[str, str] = field(default_factory=dict, hash=False)
     ids: Sequence[str] | None = field(default=None, hash=False)
     """The passage or document that each line of a write changes. None for a change by filter."""
+    unkeyed_change: Literal["repeatable", "at_most_once"] | None = None
+    """Set for a change whose repetition no gateway recognizes. at_most_once if that could undo a later change."""
+    is_rate_limit_expected: bool = False
+    """Whether the retry timeout starts only after the first Retry-After."""
 
     def __post_init__(self) -> None:
         """A write with an invalid header could be neither sent nor cancelled."""

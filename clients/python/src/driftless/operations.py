@@ -42,7 +42,7 @@ from driftless.searches import (
     convert_highlights,
     convert_result,
 )
-from driftless.transport import Transport
+from driftless.transport import Transport, continue_change
 from driftless.walls import WallMethods
 
 SELECTION_TIMEOUT_S = 120.0
@@ -413,33 +413,28 @@ class Operations(BackupMethods, SearchListMethods, WallMethods, ABC):
         After timeout_s, raises a TimeoutError that names the awaited replicas. The erasure continues.
         """
         deadline = time.monotonic() + timeout_s
-        erasure = await self._transport.send_request(Request("POST", "/v1/erasures"))
+        erasure = await self._transport.send_request(
+            Request("POST", "/v1/erasures", unkeyed_change="repeatable")
+        )
         while not erasure["done"]:
             if time.monotonic() >= deadline:
                 raise TimeoutError(
                     f"after timeout_s={timeout_s}, the erasure waits for {erasure['waiting_for']}"
                 )
             (await self._transport.sleep(POLL_INTERVAL_S))
-            erasure = await self._transport.send_request(Request("GET", f"/v1/erasures/{erasure['id']}"))
+            with continue_change():
+                erasure = await self._transport.send_request(Request("GET", f"/v1/erasures/{erasure['id']}"))
 
     async def declare_field(
         self, field: str, type: FieldType, format: str | None = None, *, required: bool = False
     ) -> None:
         """Returns when every shard has the declaration. Raises RequestError if a stored passage does not fit."""
         body = encode_json({"type": type, "format": format, "required": required})
-        (
-            await self._transport.send_request(
-                Request("PUT", make_schema_path(field), body, timeout_s=CHANGE_TIMEOUT_S)
-            )
-        )
+        await self._change_schema("PUT", field, body)
 
     async def remove_declaration(self, field: str) -> None:
         """The field keeps its values."""
-        (
-            await self._transport.send_request(
-                Request("DELETE", make_schema_path(field), timeout_s=CHANGE_TIMEOUT_S)
-            )
-        )
+        await self._change_schema("DELETE", field)
 
     async def get_schema(self) -> list[FieldDeclaration]:
         """Returns the declared fields, ordered by name."""
@@ -452,7 +447,9 @@ class Operations(BackupMethods, SearchListMethods, WallMethods, ABC):
 
     async def finalize_upgrade(self) -> int:
         """Ends a rolling upgrade, which prevents a rollback. Returns the cluster version. Needs an admin key."""
-        reply = await self._transport.send_request(Request("POST", "/v1/cluster/finalize-upgrade"))
+        reply = await self._transport.send_request(
+            Request("POST", "/v1/cluster/finalize-upgrade", unkeyed_change="repeatable")
+        )
         return int(reply["cluster_version"])
 
     async def split_shards(self, shard_count: int, *, timeout_s: float = 86400.0) -> None:
@@ -461,15 +458,31 @@ class Operations(BackupMethods, SearchListMethods, WallMethods, ABC):
         After timeout_s, raises a TimeoutError that says what the splits wait for. They continue.
         """
         deadline = time.monotonic() + timeout_s
-        request = Request("POST", "/v1/shards/split", encode_json({"shard_count": shard_count}))
-        (await self._transport.send_request(request))
-        # The state lacks the field while no controller answers.
-        while (split := (state := (await self.get_cluster_state())).get("split", "a controller")) is not None:
-            if time.monotonic() >= deadline:
-                raise TimeoutError(f"after timeout_s={timeout_s}, the splits wait for {split}")
-            (await self._transport.sleep(POLL_INTERVAL_S))
+        body = encode_json({"shard_count": shard_count})
+        await self._transport.send_request(
+            Request("POST", "/v1/shards/split", body, unkeyed_change="repeatable")
+        )
+        with continue_change():
+            # The state lacks the field while no controller answers.
+            while (
+                split := (state := await self.get_cluster_state()).get("split", "a controller")
+            ) is not None:
+                if time.monotonic() >= deadline:
+                    raise TimeoutError(f"after timeout_s={timeout_s}, the splits wait for {split}")
+                await self._transport.sleep(POLL_INTERVAL_S)
         if len(state["shards"]) < shard_count:
             raise DriftlessError(f"the splits have stopped at {len(state['shards'])} of {shard_count} shards")
+
+    async def _change_schema(self, method: str, field: str, body: bytes | None = None) -> None:
+        await self._transport.send_request(
+            Request(
+                method,
+                make_schema_path(field),
+                body,
+                timeout_s=CHANGE_TIMEOUT_S,
+                unkeyed_change="at_most_once",
+            )
+        )
 
     async def _send_selection(self, path: str, body: JsonObject) -> JsonObject:
         return await self._transport.send_request(

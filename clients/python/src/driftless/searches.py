@@ -1,6 +1,6 @@
 """The conversion of searches and their answers, and the method that sends many at once."""
 
-import itertools
+import math
 import time
 from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import fields
@@ -19,6 +19,10 @@ CONCURRENT_SEARCH_COUNT = 32
 MAX_REQUEST_SEARCH_COUNT = 256
 FULL_REQUEST_BYTES = 512 * 1024
 RETRY_DELAY_S = 0.5
+# A gateway refuses a longer timeout_ms, which could overflow the timeout of a socket.
+MAX_TIMEOUT_MS = 60_000
+# The statuses with which one search can get its whole request refused.
+INVALID_BODY_STATUSES = (400, 413)
 
 HIT_DEFAULTS: JsonObject = {field.name: None for field in fields(Hit)} | {"text": ""}
 
@@ -58,13 +62,16 @@ def convert_result(reply: JsonObject) -> SearchAnswer | DriftlessError:
     return PartialAnswerError(answer, shards)
 
 
-def split_requests(bodies: Iterator[bytes]) -> Iterator[list[bytes]]:
-    for first_body in bodies:
-        request_bodies, byte_count = [first_body], len(first_body)
-        for body in itertools.islice(bodies, MAX_REQUEST_SEARCH_COUNT - 1):
-            request_bodies.append(body)
-            if (byte_count := byte_count + len(body)) >= FULL_REQUEST_BYTES:
-                break
+def split_requests(bodies: Iterator[bytes | RequestError]) -> Iterator[list[bytes | RequestError]]:
+    request_bodies: list[bytes | RequestError] = []
+    byte_count = 0
+    for body in bodies:
+        request_bodies.append(body)
+        byte_count += len(body) if isinstance(body, bytes) else 0
+        if len(request_bodies) == MAX_REQUEST_SEARCH_COUNT or byte_count >= FULL_REQUEST_BYTES:
+            yield request_bodies
+            request_bodies, byte_count = [], 0
+    if request_bodies:
         yield request_bodies
 
 
@@ -81,31 +88,65 @@ class SearchListMethods:
         """
         max_timeout_ms = timeout_ms
 
-        def encode_search(search: Mapping[str, Any]) -> bytes:
+        def encode_search(search: Mapping[str, Any]) -> bytes | RequestError:
             nonlocal max_timeout_ms
-            body: JsonObject = {"priority": priority, "timeout_ms": timeout_ms, **search}
-            max_timeout_ms = max(max_timeout_ms, body["timeout_ms"])
-            return encode_json(body | {"fields": complete_fields(body.get("fields"))})
+            try:
+                body: JsonObject = {"priority": priority, "timeout_ms": timeout_ms, **search}
+                max_timeout_ms = min(max(max_timeout_ms, body["timeout_ms"] or 0), MAX_TIMEOUT_MS)
+                return encode_json(body | {"fields": complete_fields(body.get("fields"))})
+            except (TypeError, ValueError) as error:
+                return RequestError(400, "invalid_argument", f"cannot encode the search: {error}")
 
         for bodies in split_requests(map(encode_search, searches)):
-            for result in await self._send_searches(bodies, max_timeout_ms):
-                yield result
+            valid_bodies = [body for body in bodies if isinstance(body, bytes)]
+            results = iter(await self._repeat_searches(valid_bodies, float(max_timeout_ms)))
+            for body in bodies:
+                yield next(results) if isinstance(body, bytes) else body
 
-    async def _send_searches(
-        self, bodies: list[bytes], timeout_ms: int
+    async def _repeat_searches(
+        self, bodies: list[bytes], timeout_ms: float
     ) -> list[SearchAnswer | DriftlessError]:
+        """Repeats the unavailable searches. A reply holds only 128 MiB, so progress restarts the retry timeout."""
         results: dict[int, SearchAnswer | DriftlessError] = {}
         open_indexes = list(range(len(bodies)))
-        deadline_s = time.monotonic() + self._transport.retry_timeout_s
-        while True:
-            body = b'{"searches":[' + b",".join(bodies[index] for index in open_indexes) + b"]}"
-            round_count = -(-len(open_indexes) // CONCURRENT_SEARCH_COUNT)
-            timeout_s = round_count * timeout_ms / 1000 + SEARCH_GRACE_PERIOD_S
-            reply = await self._transport.send_request(
-                Request("POST", "/v1/searches", body, timeout_s=timeout_s)
-            )
-            results.update(zip(open_indexes, map(convert_result, reply["results"]), strict=True))
+        deadline_s = math.inf
+        while open_indexes:
+            try:
+                new_results = await self._send_searches([bodies[index] for index in open_indexes], timeout_ms)
+            except UnavailableError as error:  # The transport has already retried.
+                results.update(dict.fromkeys(open_indexes, error))
+                break
+            results.update(zip(open_indexes, new_results, strict=True))
             open_indexes = [index for index in open_indexes if isinstance(results[index], UnavailableError)]
+            if len(open_indexes) < len(new_results):
+                deadline_s = math.inf
+            else:
+                deadline_s = min(deadline_s, time.monotonic() + self._transport.retry_timeout_s)
             if not open_indexes or time.monotonic() + RETRY_DELAY_S >= deadline_s:
-                return list(results.values())
-            (await self._transport.sleep(RETRY_DELAY_S))
+                break
+            await self._transport.sleep(RETRY_DELAY_S)
+        return list(results.values())
+
+    async def _send_searches(
+        self, bodies: list[bytes], timeout_ms: float
+    ) -> list[SearchAnswer | DriftlessError]:
+        """Halves a request whose body is refused, until the search that causes it is alone."""
+        round_count = -(-len(bodies) // CONCURRENT_SEARCH_COUNT)
+        request = Request(
+            "POST",
+            "/v1/searches",
+            b'{"searches":[' + b",".join(bodies) + b"]}",
+            timeout_s=round_count * timeout_ms / 1000 + SEARCH_GRACE_PERIOD_S,
+            # Each search of the previous request delays a key with a max_rate.
+            is_rate_limit_expected=True,
+        )
+        try:
+            reply = await self._transport.send_request(request)
+        except RequestError as error:
+            if len(bodies) == 1 or error.status not in INVALID_BODY_STATUSES:
+                return [error] * len(bodies)
+        else:
+            return list(map(convert_result, reply["results"]))
+        middle = len(bodies) // 2
+        first_results = await self._send_searches(bodies[:middle], timeout_ms)
+        return first_results + await self._send_searches(bodies[middle:], timeout_ms)

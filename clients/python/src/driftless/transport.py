@@ -1,9 +1,10 @@
 """Sends a request to the least busy gateway, and then to the others in turn until one serves it."""
 
+import contextlib
 import math
 import random
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import replace
 from typing import TypeVar
 
@@ -27,6 +28,19 @@ def may_overlap(first_ids: Sequence[str] | None, second_ids: Sequence[str] | Non
     if first_ids is None or second_ids is None:
         return True
     return not list_prefixes(first_ids).isdisjoint(list_prefixes(second_ids))
+
+
+@contextlib.contextmanager
+def continue_change(has_started: bool = True) -> Iterator[None]:
+    """Encloses a later request of a change. Its failure does not mean that nothing was applied."""
+    try:
+        yield
+    except (RequestError, UnavailableError) as error:
+        if has_started:
+            raise UnknownOutcomeError(
+                f"the change has started, but a later request failed: {error}"
+            ) from error
+        raise
 
 
 class Transport:
@@ -90,8 +104,12 @@ class Transport:
                 self._abandoned_writes.discard(request)
                 return attempt.reply
             is_outcome_unknown |= attempt.is_outcome_unknown
-            if attempt.rejection is not None:
+            if attempt.rejection is not None or (
+                is_outcome_unknown and request.unkeyed_change == "at_most_once"
+            ):
                 break
+        if request.unkeyed_change is not None and is_outcome_unknown:
+            raise UnknownOutcomeError(str(attempt.rejection or attempt.failure))
         is_final = attempt.rejection is not None and attempt.rejection.status in FINAL_STATUSES
         # A rejection says nothing about an earlier attempt of the same write.
         if request.idempotency_key is not None and (is_outcome_unknown or (may_be_repeated and not is_final)):
@@ -175,8 +193,10 @@ class AttemptIterator:
         return attempt
 
     async def _wait_for_next_round(self) -> None:
-        self._deadline = min(self._deadline, time.monotonic() + self._transport.retry_timeout_s)
-        if time.monotonic() + self._delay_s > self._deadline:
+        now_s = time.monotonic()
+        expected_delay_s = self._delay_s if self._request.is_rate_limit_expected else 0.0
+        self._deadline = min(self._deadline, now_s + expected_delay_s + self._transport.retry_timeout_s)
+        if now_s + self._delay_s >= self._deadline:
             raise StopAsyncIteration
-        await self._transport.sleep(self._delay_s * random.uniform(1, 1.5))
+        await self._transport.sleep(self._delay_s + random.uniform(0, min(self._delay_s, MAX_BACKOFF_S) / 2))
         self._backoff_s = self._delay_s = min(2 * self._backoff_s, MAX_BACKOFF_S)

@@ -67,4 +67,6 @@ class WallMethods:
         )
 
     async def _change_walls(self, method: str, path: str, body: bytes | None = None) -> None:
-        (await self._transport.send_request(Request(method, path, body, timeout_s=CHANGE_TIMEOUT_S)))
+        await self._transport.send_request(
+            Request(method, path, body, timeout_s=CHANGE_TIMEOUT_S, unkeyed_change="at_most_once")
+        )
