@@ -14,8 +14,8 @@ Any four digits were also read as a year, and six or eight digits only as an amo
 
 ## Fix
 
-A condition now also lists the stored values that the other reading would decide differently, and a request that meets one gets the 400 of an undecided value. For a bound without separators, those are found by binary
-search in each ascending sequence of numeric dates: the years, the months and days with the year first, and each month or day with the year last. The first version read stored numbers only in the bound's
+A condition now also lists the stored values that the other reading would decide differently, and a request that meets one gets the 400 of an undecided value. For a bound without separators, those are found
+in each ascending sequence of numeric dates: the years, the months and days with the year first, and each month or day with the year last. The first version read stored numbers only in the bound's
 own order, so an independent tester (a model) still deleted `15012025` with `lt 20240601`.
 
 Walls ignore that list, so none shows more or less, and they keep their version of the value rules. `skip_unreadable` leaves such values out. In a logged filter it does so only with a new field,
@@ -32,6 +32,9 @@ Rejected options:
 ## Cost
 
 A range such as `amount<12000`, which may be January 2000, now fails on a stored `2000` until the field is declared or the bound is `12000.0`. A sequence is one interval of numbers, so a value such as `202413` between two ambiguous ones is refused too.
+
+Such a bound adds some hundred intervals to its condition. On 20,000 passages and a busy machine, the median of 200 searches was 2.9 ms with `gte 20220101`, and 1.2 ms with `20220101.0`.
+With a binary search in each of the 732 sequences of days, it was 6.3 ms. A declared field costs nothing more.
 
 ## Tests
 

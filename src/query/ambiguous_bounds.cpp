@@ -77,21 +77,41 @@ class AmbiguityFinder {
     const auto find_first_overlap = [&](UnixNanoseconds time) {
       return count_until([&](auto period) { return convert_civil_time(period + 1) > time; });
     };
-    const auto add_difference = [&](const IntegerInterval& kept, const IntegerInterval& removed) {
-      for (const auto& [begin, end] : {IntegerInterval{kept.begin, std::min(kept.end, removed.begin)},
-                                       IntegerInterval{std::max(kept.begin, removed.end), kept.end}}) {
-        if (begin < end) {
-          add_integers(get_number(get_period(begin)), get_number(get_period(end - 1)));
-        }
-      }
-    };
     const auto& [amounts, times] = readings_;
     const IntegerInterval matching_amounts{find_amount(amounts.begin), find_amount(amounts.end)};
-    add_difference(matching_amounts, {find_first_start(times.begin), find_first_overlap(times.end)});
-    add_difference({find_first_overlap(times.begin), find_first_start(times.end)}, matching_amounts);
+    const auto get_indexed_number = [&](int64_t index) { return get_number(get_period(index)); };
+    add_difference(matching_amounts, {find_first_start(times.begin), find_first_overlap(times.end)},
+                   get_indexed_number);
+    add_difference({find_first_overlap(times.begin), find_first_start(times.end)}, matching_amounts,
+                   get_indexed_number);
+  }
+
+  // The same for the numbers prefix + year, which spell one day of the year. There are too many such
+  // sequences for a search in each.
+  void add_yearly_day(const IntegerInterval& years, absl::CivilDay day, int64_t prefix) {
+    const auto clamp_year = [&](int64_t year) { return std::clamp(year, years.begin, years.end); };
+    const auto find_year = [&](absl::CivilDay bound) {
+      return clamp_year(bound.year() +
+                        (std::pair(day.month(), day.day()) < std::pair(bound.month(), bound.day()) ? 1 : 0));
+    };
+    const IntegerInterval amounts{clamp_year(readings_.amounts.begin - prefix),
+                                  clamp_year(readings_.amounts.end - prefix)};
+    const IntegerInterval dates{find_year(begin_day_), find_year(end_day_)};
+    const auto get_number = [&](int64_t year) { return prefix + year; };
+    add_difference(amounts, dates, get_number);
+    add_difference(dates, amounts, get_number);
   }
 
  private:
+  void add_difference(const IntegerInterval& kept, const IntegerInterval& removed, const auto& get_number) {
+    for (const auto& [begin, end] : {IntegerInterval{kept.begin, std::min(kept.end, removed.begin)},
+                                     IntegerInterval{std::max(kept.begin, removed.end), kept.end}}) {
+      if (begin < end) {
+        add_integers(get_number(begin), get_number(end - 1));
+      }
+    }
+  }
+
   void add_integers(int64_t first, int64_t last) {
     const auto make_point = [](int64_t number) {
       return NumberInterval::make_point(parse_decimal(std::to_string(number)).value_or(Decimal()));
@@ -102,6 +122,8 @@ class AmbiguityFinder {
 
   std::vector<AttributeInterval>& intervals_;
   const BoundReadings& readings_;
+  const absl::CivilDay begin_day_{absl::CivilSecond() + get_unix_seconds(readings_.times.begin)};
+  const absl::CivilDay end_day_{absl::CivilSecond() + get_unix_seconds(readings_.times.end)};
 };
 
 // A stored number may have another order than the bounds.
@@ -119,11 +141,10 @@ void add_ambiguous_dates(AmbiguityFinder& finder, const IntegerInterval& years) 
       [](auto day) { return day.year() * 10000 + day.month() * 100 + day.day(); });
   // With the year last, only the numbers of one month or day of the year ascend with their dates.
   for (absl::CivilDay day(kLeapYear); day.year() == kLeapYear; ++day) {
-    for (const int64_t prefix : {day.day() * 100 + day.month(), day.month() * 100 + day.day()}) {
-      finder.add_sequence(
-          year_count,
-          [&](int64_t index) { return absl::CivilDay(years.begin + index, day.month(), day.day()); },
-          [&](auto period) { return prefix * 10000 + period.year(); });
+    // "Never" is spelled only as the last day of its year.
+    if (years.begin != kNeverYear || day.month() * 100 + day.day() == 1231) {
+      finder.add_yearly_day(years, day, int64_t{day.day() * 100 + day.month()} * 10000);
+      finder.add_yearly_day(years, day, int64_t{day.month() * 100 + day.day()} * 10000);
     }
     if (day.day() == 1) {
       finder.add_sequence(
