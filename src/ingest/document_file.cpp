@@ -80,8 +80,9 @@ class ContentReader {
         contents_.warnings.push_back(format_message(attachment_name, warning));
       }
     }
-    contents_.documents.push_back(
-        {attachment_name, std::move(passages), text ? text->document.omitted_text : ""});
+    contents_.documents.push_back({attachment_name, std::move(passages),
+                                   text ? text->document.omitted_text : "",
+                                   text ? text->document.added_text : ""});
   }
 
   void add_documents(FileType type, std::string_view bytes, const std::string& attachment_name,

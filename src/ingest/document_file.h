@@ -21,7 +21,9 @@ struct FileDocument {
   // At least one stored text (stored_text.h), in reading order. Only an attachment can have an error here,
   // which names the file and the attachment.
   Result<std::vector<std::string>> passages;
-  std::string omitted_text;  // As in StructuredText.
+  // Both as in StructuredText.
+  std::string omitted_text;
+  std::string added_text;
 };
 
 struct FileContents {

@@ -44,6 +44,9 @@ struct StructuredText {
   std::vector<Note> margins;  // The distinct headers and footers.
   // What the file does not show, and the reader of release 0.3.0 stored, such as a disabled header.
   std::string omitted_text;
+  // What the members above have, and that reader did not store, such as a drop-down's value. If either list
+  // is incomplete, a sync keeps the text that the release has stored.
+  std::string added_text;
 };
 
 }  // namespace driftless

@@ -30,6 +30,33 @@ bool starts_with_closing_punctuation(std::string_view text) {
 
 }  // namespace
 
+bool is_note_mark(std::string_view text) {
+  constexpr size_t kMaxMarkBytes = 12;
+  if (text.size() > kMaxMarkBytes) {
+    return false;
+  }
+  bool has_mark = false;
+  while (!text.empty()) {
+    const auto character = static_cast<char32_t>(consume_code_point(text));
+    if (std::u32string_view(U"0123456789*∗†‡").find(character) != std::u32string_view::npos) {
+      has_mark = true;
+    } else if (std::u32string_view(U",()[]").find(character) == std::u32string_view::npos) {
+      return false;
+    }
+  }
+  return has_mark;
+}
+
+bool ends_with_base(std::string_view text) {
+  const size_t word_begin =
+      text.size() - (std::find_if_not(text.rbegin(), text.rbegin() + std::min<size_t>(text.size(), 4),
+                                      absl::ascii_isalnum) -
+                     text.rbegin());
+  const Words bases{"10", "2", "m", "cm", "mm", "km", "ft"};
+  return std::ranges::count(bases, text.substr(word_begin)) != 0 &&
+         !text.substr(0, word_begin).ends_with('.');
+}
+
 void TextBuilder::append_text(std::string_view text) {
   while (!text.empty() && !is_too_large()) {
     const auto is_visible_ascii = [](char byte) { return byte > ' ' && byte < '\x7F'; };
@@ -46,6 +73,7 @@ void TextBuilder::append_text(std::string_view text) {
       continue;
     }
     if (code_point < 0xA0 || is_blank(character)) {
+      struck_text_ += struck_text_.empty() ? "" : " ";  // More struck text may follow.
       request_separator(Separator::kSpace);
       continue;
     }
@@ -63,6 +91,9 @@ void TextBuilder::append_superscript(std::string_view text) {
     pending_separator_ = Separator::kNone;
     append_text(text);
     return;
+  }
+  if (follows_text && is_note_mark(word) && !ends_with_base(result_.text)) {
+    record_added_text(word);
   }
   const bool is_punctuation = word.size() == 1 && measure_punctuation(word, 0) != 0;
   request_separator(is_punctuation ? Separator::kNone : Separator::kWordEnd);
@@ -157,6 +188,12 @@ void TextBuilder::add_margin(std::string text) {
 void TextBuilder::add_omitted_text(std::string_view text) {
   if (result_.omitted_text.size() < kMaxDocumentBytes) {
     result_.omitted_text += text;
+  }
+}
+
+void TextBuilder::record_added_text(std::string_view text) {
+  if (result_.added_text.size() < kMaxDocumentBytes) {
+    result_.added_text += text;
   }
 }
 

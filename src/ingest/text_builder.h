@@ -11,6 +11,11 @@
 
 namespace driftless {
 
+// True for superscript text that may refer to a note, such as "12", "3,4" or "*".
+bool is_note_mark(std::string_view text);
+// True if a number after text would be an exponent, as in "10" or "m".
+bool ends_with_base(std::string_view text);
+
 // A separator or a style takes effect with the next character that is no white space, so an empty paragraph,
 // cell or row leaves no trace.
 class TextBuilder {
@@ -40,7 +45,9 @@ class TextBuilder {
   // text is the text of another builder. A margin that equals an earlier one is ignored.
   void add_note(std::string text);
   void add_margin(std::string text);
+  // Both only record text. See StructuredText.
   void add_omitted_text(std::string_view text);
+  void record_added_text(std::string_view text);
 
   // True once the texts exceed kMaxDocumentBytes. Further text is ignored, so a reader may stop.
   bool is_too_large() const;

@@ -63,6 +63,10 @@ def test_charset_includes_its_windows_extension(load_file, path, label, encoding
         (HTML, "<p>It is <s>thirty</s><u>sixty</u> days.</p>", "It is sixty days.\n\nthirty"),
         (HTML, "<p>66 <sup>2</sup>/<sub>3</sub> <sup>r&eacute;s</sup></p>", "66 2/3 rés"),
         (HTML, "<ol start=4><li><p>pay<ol type=a><li>now</ol><li>go</ol>", "4. pay\n\na. now\n\n5. go"),
+        (HTML, "<p>It is <s>100</s> <s>200</s> 300.</p>", "It is 300.\n\n100 200"),
+        (HTML, "<p>may <span style='text-line-through:none'>not</span> go</p>", "may not go"),
+        (HTML, "<p>may <span style='TEXT-DECORATION: line-through'>not</span> go</p>", "may go\n\nnot"),
+        (HTML, "<p title='a<!b'>pay<script>a<!b</script><![endif]> now</p>", "pay now"),
         (FLOWED, "> We indem \n> nify \nYou do  \n so.", "> We indemnify\nYou do so."),
     ],
 )
@@ -114,3 +118,17 @@ def test_unreadable_attachment_is_named_and_the_body_is_loaded(
 def test_inline_pgp_message_is_refused(load_refused_file, path):
     path.write_text("Subject: Offer\n\n-----BEGIN PGP MESSAGE-----\n\nhQEMA5x1\n-----END PGP MESSAGE-----\n")
     assert "encrypted" in load_refused_file(path)
+
+
+@pytest.mark.parametrize(
+    ("label", "content", "expected_text"),
+    [("gb2312", b"\x80100", "€100"), ("EUC-KR", b"\xa2\xe8 1", "㉾ 1"), ("Shift_JIS", b"\x5c100", "¥100")],
+)
+def test_charset_keeps_the_characters_that_its_extension_lacks(load_part, label, content, expected_text):
+    assert load_part(make_part(f"text/plain; charset={label}", content))[0] == expected_text
+
+
+def test_white_space_after_base64_padding_ends_no_text(load_file, path):
+    headers = "Subject: =?utf-8?B?UGE=?=\n  =?utf-8?B?eQ==?=\nContent-Transfer-Encoding: base64\n"
+    path.write_bytes(make_part("text/plain", b"Z28= \r\nIG5vdw==", headers))
+    assert "\n\n".join(load_file(path).texts) == "Subject: Pay\n\ngo now"

@@ -162,3 +162,36 @@ def test_bound_values_diagrams_and_charts_are_read_from_their_parts(load_file, p
     }
     add_parts(path, parts)
     assert load_file(path).texts == ["The buyer is Globex.", "Holding\n\nRent"]
+
+
+@pytest.mark.parametrize(
+    ("value", "kind", "run_properties", "expected_text"),
+    [
+        ("Acme Ltd ", "<w:text/>", "", "Then Acme Ltd pays."),
+        ("Acme <![CDATA[Ltd ]]>", "<w:text/>", "", "Then Acme Ltd pays."),
+        ("17", "<w:dropDownList/>", "", "Then Acme Ltd pays."),
+        ("Acme Ltd ", "<w:text/>", "<w:vanish/>", "Then pays."),
+    ],
+)
+def test_bound_control_has_the_text_that_it_shows(
+    load_file, path, value, kind, run_properties, expected_text
+):
+    control = (
+        f'<w:sdt><w:sdtPr><w:dataBinding w:xpath="/party[1]" w:storeItemID="{{a}}"/>{kind}</w:sdtPr>'
+        f"<w:sdtContent>{make_run('Acme Ltd ', run_properties)}</w:sdtContent></w:sdt>"
+    )
+    write_docx(path, make_paragraph("Then ", control, "pays."))
+    parts = {
+        "word/_rels/document.xml.rels": format_relationships({"customXml": "item.xml"}),
+        "word/item.xml": f"<party>{value}</party>",
+        "word/_rels/item.xml.rels": format_relationships({"customXmlProps": "properties.xml"}),
+        "word/properties.xml": '<ds:datastoreItem ds:itemID="{A}"/>',
+    }
+    add_parts(path, parts)
+    assert load_file(path).texts == [expected_text]
+
+
+def test_settings_of_a_linked_object_are_no_text(load_file, path):
+    link = "<w:r><w:object><o:OLEObject><o:LockedField>false</o:LockedField></o:OLEObject></w:object></w:r>"
+    write_docx(path, make_paragraph("The price ", link, " is final."))
+    assert load_file(path).texts == ["The price is final."]

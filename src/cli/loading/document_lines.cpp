@@ -1,16 +1,13 @@
 #include "cli/loading/document_lines.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
-#include <array>
 #include <set>
 
+#include "cli/loading/earlier_reader.h"
 #include "common/json.h"
 #include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
 #include "common/passages/layout_json.h"
-#include "common/passages/stored_text.h"
 #include "gateway/documents/line_amendment.h"
 #include "schema/document_source.h"
 #include "schema/passage.h"
@@ -22,26 +19,6 @@ namespace json = boost::json;
 
 std::string get_suffix(const FileDocument& document) {
   return document.attachment_name.empty() ? "" : "/" + document.attachment_name;
-}
-
-// Release 0.3.0 recorded no hash of a text. Returns whether the stored text is that of its reader: the new
-// reader's has all its letters and digits, apart from omitted_text, and the fields are in the order in which
-// `load` writes them. An amendment through the API puts kDocumentField before the fields that it keeps.
-bool is_text_of_earlier_reader(const ListedDocument& document, std::span<const std::string> stored_texts,
-                               std::span<const std::string> new_texts, const std::string& omitted_text) {
-  std::array<int64_t, 128> surplus_counts{};
-  for (const auto& [texts, increment] :
-       {std::pair(new_texts, 1), std::pair(std::span(&omitted_text, 1), 1), std::pair(stored_texts, -1)}) {
-    for (const std::string& text : texts) {
-      for (const char character : remove_margins(text)) {
-        if (absl::ascii_isalnum(character)) {
-          surplus_counts[static_cast<unsigned char>(character)] += increment;
-        }
-      }
-    }
-  }
-  const json::object metadata = parse_metadata(document.metadata);
-  return std::ranges::min(surplus_counts) >= 0 && metadata.find(kDigestField) < metadata.find(kDocumentField);
 }
 
 // Builds the lines of one file.
@@ -234,7 +211,7 @@ class FileLineBuilder {
     Result<std::vector<std::string>> texts = read_texts_(document);
     if (texts && document.record.text_hash.empty() &&
         document.record.reader_version < record.reader_version) {
-      if (is_text_of_earlier_reader(document, *texts, *converted.passages, converted.omitted_text)) {
+      if (is_text_of_earlier_reader(document, *texts, converted)) {
         return {};
       }
       result_.warnings.push_back(

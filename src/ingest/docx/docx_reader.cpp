@@ -34,6 +34,12 @@ struct WordContext {
     }
   }
 
+  void record_added_text(std::string_view text) {
+    if (added_text.size() < kMaxDocumentBytes) {
+      added_text += text;
+    }
+  }
+
   const WordParts& parts;
   const WordStyles styles;
   WordNumbering numbering;
@@ -45,6 +51,7 @@ struct WordContext {
   std::set<pugi::xml_node> read_graphics;
   std::set<std::string> warnings;
   std::string omitted_text;
+  std::string added_text;
 };
 
 NoteTable index_notes(pugi::xml_node root) {
@@ -88,7 +95,7 @@ bool is_invisible_element(std::string_view name) {
   return name.ends_with("Pr") ||
          is_one_of(name, {"rt", "delText", "delInstrText", "fldData", "binData", "positionH", "positionV",
                           "sizeRelH", "sizeRelV", "posOffset", "tblPrEx", "tblGrid", "extLst", "ClientData",
-                          "shapetype"});
+                          "shapetype", "OLEObject"});
 }
 
 // The children of a run that show no text, or whose content is read like any other.
@@ -258,9 +265,9 @@ class StoryReader {
     };
     ++equation_depth_;
     end_word();
-    append_text(marks.prefix);
+    append_added_text(marks.prefix);
     read_children(element);
-    append_text(marks.suffix);
+    append_added_text(marks.suffix);
     end_word();
     --equation_depth_;
   }
@@ -273,7 +280,14 @@ class StoryReader {
     }
     bound_text_ = text;
     read_children(control);
-    append_text(*std::exchange(bound_text_, std::nullopt));
+    // The first visible run has taken the value. If all runs are hidden, so is the value.
+    const bool has_runs = !control
+                               .find_node([](pugi::xml_node node) {
+                                 return std::string_view(node.name()) == "t" && !node.text().empty();
+                               })
+                               .empty();
+    bound_text_.reset();
+    append_added_text(has_runs ? "" : text);
   }
 
   void read_paragraph(pugi::xml_node paragraph) {
@@ -296,6 +310,7 @@ class StoryReader {
         !paragraph_properties_.is_hidden.value_or(false) &&
         !is_switched_on(element.child("rPr").child("vanish")) &&
         (label_.style.clause_level != 0 || label_.text.find_first_of("().") != std::string::npos)) {
+      context_.record_added_text(has_paragraph_text_ ? "" : label_.text);
       start_text();
     }
     flush_superscript();
@@ -382,7 +397,7 @@ class StoryReader {
     } else if (name == "textpath") {
       TextBuilder word_art;
       word_art.append_text(element.attribute("string").value());
-      builder_.add_note(std::move(word_art).flatten_text());
+      add_new_note(std::move(word_art).flatten_text());
     } else if (name == "relIds" || name == "chart") {
       const pugi::xml_node part = find_related_part(context_.parts, element, name == "chart" ? "id" : "dm");
       if (part.empty()) {
@@ -390,7 +405,7 @@ class StoryReader {
             "a chart or a diagram is not read: its data is missing or has an unknown format");
       } else if (context_.read_graphics.insert(part).second &&
                  !is_one_of(root_.name(), {"chartSpace", "dataModel"})) {
-        builder_.add_note(StoryReader(context_, part).read_graphic_text());
+        add_new_note(StoryReader(context_, part).read_graphic_text());
       }
     } else if (name == "altChunk" || name == "subDoc") {
       context_.add_warning("an embedded file is not read: open and save the file in Word, which merges it");
@@ -460,7 +475,7 @@ class StoryReader {
     if (name == "EQ" || name.starts_with("AUTONUM")) {
       append_separate_word(trim_white_space(text.value_or("")));
     } else {
-      append_text(text.value_or(""));
+      append_added_text(text.value_or(""));
     }
   }
 
@@ -471,7 +486,8 @@ class StoryReader {
     }
     if (const auto note = notes.extract(std::string_view(reference.attribute("id").value()))) {
       ++context_.note_depth;
-      builder_.add_note(StoryReader(context_, note.mapped()).read_flat_text());
+      std::string text = StoryReader(context_, note.mapped()).read_flat_text();
+      &notes == &context_.comments ? add_new_note(std::move(text)) : builder_.add_note(std::move(text));
       --context_.note_depth;
     }
   }
@@ -494,10 +510,23 @@ class StoryReader {
     }
   }
 
+  // For a text that the file has in no run.
+  void append_added_text(std::string_view text) {
+    is_in_added_text_ = true;
+    append_text(text);
+    is_in_added_text_ = false;
+  }
+
+  // For a kind of note that release 0.3.0 did not read.
+  void add_new_note(std::string text) {
+    context_.record_added_text(text);
+    builder_.add_note(std::move(text));
+  }
+
   void append_separate_word(std::string_view text) {
     flush_superscript();
     builder_.end_word();
-    append_text(text);
+    append_added_text(text);
     builder_.end_word();
   }
 
@@ -528,6 +557,9 @@ class StoryReader {
     ++text_count_;
     if (bound_text_) {
       text = std::exchange(*bound_text_, "");
+    }
+    if (bound_text_ || is_in_added_text_) {
+      context_.record_added_text(text);
     }
     if (run_properties_.has_symbol_font.value_or(false)) {
       append_visible_text(decode_symbol_text(text));
@@ -586,6 +618,7 @@ class StoryReader {
   bool joins_next_paragraph_ = false;
   std::string superscript_;
   bool is_in_subscript_ = false;
+  bool is_in_added_text_ = false;
   size_t text_count_ = 0;  // Of the pieces of text so far.
   size_t deletion_depth_ = 0;
   size_t equation_depth_ = 0;
@@ -630,6 +663,7 @@ Result<FileText> read_word_document(const WordParts& parts) {
     }
   }
   builder.add_omitted_text(context.omitted_text);
+  builder.record_added_text(context.added_text);
   Result<StructuredText> document = std::move(builder).finish_text();
   DRIFTLESS_RETURN_IF_ERROR(document);
   FileText result{std::move(*document), std::move(warnings)};

@@ -46,7 +46,8 @@ std::string_view select_value(pugi::xml_node node, std::string_view path) {
     }
     node = find_indexed_child(node, name, position);
   }
-  return path.empty() ? node.text().get() : "";
+  // A value in several pieces, as around a CDATA section, leaves the control its stored text.
+  return path.empty() && node.first_child() == node.last_child() ? node.text().get() : "";
 }
 
 }  // namespace
@@ -60,18 +61,20 @@ std::string_view find_bound_text(const WordParts& parts, pugi::xml_node properti
   if (store == parts.data_stores.end()) {
     return "";
   }
-  const std::string_view value =
-      trim_white_space(select_value(store->second.parent(), binding.attribute("xpath").value()));
+  const std::string_view whole_value =
+      select_value(store->second.parent(), binding.attribute("xpath").value());
+  const std::string_view value = trim_white_space(whole_value);
   for (const char* name : {"dropDownList", "comboBox"}) {
     if (const pugi::xml_node list = properties.child(name); !list.empty() && !value.empty()) {
       const pugi::xml_node item =
           list.find_child([&](pugi::xml_node child) { return value == child.attribute("value").value(); });
       const pugi::xml_attribute text = item.attribute("displayText");
-      return text.empty() ? value : text.value();
+      // Only a combo box can show a value that is not among its items.
+      return !text.empty() ? text.value() : item.empty() && std::string_view(name) != "comboBox" ? "" : value;
     }
   }
   // A date, a check box or rich text shows its value in another form.
-  return properties.child("text").empty() ? "" : value;
+  return properties.child("text").empty() || value.empty() ? "" : whole_value;
 }
 
 }  // namespace driftless

@@ -58,6 +58,14 @@ std::optional<std::string> convert_charset(std::string bytes, const char* label)
     return bytes;
   }
   std::optional<std::string> text = convert_to_utf8(bytes, name.c_str());
+  const std::string narrow_name = absl::AsciiStrToLower(g_mime_charset_iconv_name(label));
+  if (text && name == "cp932" && narrow_name != name) {
+    absl::StrReplaceAll({{"\\", "¥"}}, &*text);  // Shift JIS has the yen sign at this code.
+  }
+  // An extension may lack a character, as GB 18030 lacks the euro sign of GBK.
+  if (!text && narrow_name != name) {
+    text = convert_to_utf8(bytes, narrow_name.c_str());
+  }
   if (!text && name == "iso-2022-jp") {
     // JIS X 0213 has the characters that Windows adds to JIS X 0208, at the same codes.
     text = convert_to_utf8(absl::StrReplaceAll(bytes, {{"\x1B$B", "\x1B$(Q"}}), "ISO-2022-JP-3");
@@ -82,8 +90,18 @@ std::string decode_header_value(std::string_view raw_value) {
   value += raw_value;
   const GlibText unfolded(g_mime_utils_header_unfold(value.c_str()), g_free);
   // GMime decodes adjacent words as one, and stops at the first padding. The readers drop a soft hyphen.
-  value = absl::StrReplaceAll(
-      unfolded.get(), {{"=?= =?", "=?=\u00AD=?"}, {"=?=\t=?", "=?=\u00AD=?"}, {"=?==?", "=?=\u00AD=?"}});
+  value.clear();
+  std::string_view rest = unfolded.get();
+  for (size_t offset = rest.find("=?="); offset != std::string_view::npos; offset = rest.find("=?=")) {
+    value += rest.substr(0, offset + 3);
+    rest.remove_prefix(offset + 3);
+    if (const size_t gap = std::min(rest.find_first_not_of(" \t"), rest.size());
+        rest.substr(gap).starts_with("=?")) {
+      value += "\u00AD";
+      rest.remove_prefix(gap);
+    }
+  }
+  value += rest;
   return GlibText(g_mime_utils_header_decode_text(nullptr, value.c_str()), g_free).get();
 }
 

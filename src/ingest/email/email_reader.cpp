@@ -51,14 +51,20 @@ std::optional<std::string> decode_base64_chunks(GMimeDataWrapper* content) {
     return std::nullopt;
   }
   GMimeStream* source = g_mime_data_wrapper_get_stream(content);
-  std::string text = capture_bytes([&](GMimeStream* stream) {
+  const std::string lines = capture_bytes([&](GMimeStream* stream) {
     return g_mime_stream_reset(source) == 0 && g_mime_stream_write_to_stream(source, stream) >= 0;
   });
+  // A space within a line marks a plain footer, such as that of a mailing list.
+  std::string text;
+  for (const absl::string_view line : absl::StrSplit(lines, '\n')) {
+    const absl::string_view chunk = absl::StripAsciiWhitespace(line);
+    text.append(chunk.data(), chunk.size());
+  }
   const size_t padding_offset = text.find('=');
   const auto is_base64 = [](char byte) {
-    return absl::ascii_isalnum(byte) || std::string_view("+/=\r\n").find(byte) != std::string_view::npos;
+    return absl::ascii_isalnum(byte) || std::string_view("+/=").find(byte) != std::string_view::npos;
   };
-  if (text.find_first_not_of("=\r\n", padding_offset) == std::string::npos ||
+  if (text.find_first_not_of('=', padding_offset) == std::string::npos ||
       !std::ranges::all_of(text, is_base64)) {
     return std::nullopt;
   }

@@ -1,6 +1,8 @@
 #include "ingest/email/html_text.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <libxml/HTMLparser.h>
 #include <libxml/parserInternals.h>
 
@@ -42,10 +44,54 @@ std::string_view find_attribute(const xmlChar** attributes, std::string_view nam
   return "";
 }
 
+// Returns the size of the start tag with which html begins, and of a script or style sheet that it opens.
+size_t measure_start_tag(std::string_view html) {
+  size_t offset = html.find_first_of("=>");
+  while (offset != std::string_view::npos && html[offset] == '=') {
+    offset = html.find_first_not_of(" \t\r\n", offset + 1);
+    if (offset != std::string_view::npos && (html[offset] == '"' || html[offset] == '\'')) {
+      offset = html.find(html[offset], offset + 1);
+    }
+    offset = html.find_first_of("=>", offset);
+  }
+  const absl::string_view tag(html.data(), html.size());
+  if (absl::StartsWithIgnoreCase(tag, "<script") || absl::StartsWithIgnoreCase(tag, "<style")) {
+    offset = html.find("</", offset);
+  }
+  return std::min(offset, html.size());
+}
+
+// Returns the offset of the first "<!" outside a tag.
+size_t find_comment(std::string_view html) {
+  for (size_t offset = html.find('<'); offset < html.size(); offset = html.find('<', offset)) {
+    const std::string_view rest = html.substr(offset);
+    if (rest.starts_with("<!")) {
+      return offset;
+    }
+    offset += rest.size() > 1 && absl::ascii_isalpha(rest[1]) ? measure_start_tag(rest) : 1;
+  }
+  return std::string_view::npos;
+}
+
+// Word also writes "text-line-through:none" and "text-line-through:double".
+bool has_line_through(std::string_view css) {
+  const std::string declarations = absl::AsciiStrToLower(std::string(css));
+  for (const absl::string_view declaration : absl::StrSplit(declarations, ';')) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(declaration, absl::MaxSplits(':', 1));
+    const std::string_view name = trim_white_space(parts.first);
+    if (name == "text-line-through"
+            ? !absl::StrContains(parts.second, "none")
+            : name.starts_with("text-decoration") && absl::StrContains(parts.second, "line-through")) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Removes what browsers take for a comment and libxml2 does not, such as "<![endif]>" and "<!-->".
 std::string remove_irregular_comments(std::string_view html, TextBuilder& builder) {
   std::string result;
-  for (size_t offset = html.find("<!"); offset != std::string_view::npos; offset = html.find("<!")) {
+  for (size_t offset = find_comment(html); offset != std::string_view::npos; offset = find_comment(html)) {
     result += html.substr(0, offset);
     html.remove_prefix(offset);
     const bool is_regular = html.starts_with("<!--") && !starts_with_any(html, {"<!-->", "<!--->"});
@@ -84,8 +130,7 @@ struct HtmlHandler {
     HtmlStyle& style = styles.emplace_back(HtmlStyle(styles.back()));
     const std::string_view css = find_attribute(attributes, "style");
     style.is_invisible |= is_any_of(name, {"style", "script", "title"});
-    style.is_struck |=
-        is_any_of(name, {"s", "strike", "del"}) || css.find("line-through") != std::string_view::npos;
+    style.is_struck |= is_any_of(name, {"s", "strike", "del"}) || has_line_through(css);
     style.is_superscript |= name == "sup";
     style.is_subscript |= name == "sub";
     if (name == "br") {
@@ -154,7 +199,9 @@ struct HtmlHandler {
   void flush_text() {
     const HtmlStyle& style = styles.back();
     if (!style.is_invisible && !text.empty()) {
-      builder.append_text(is_blank(text) ? "" : std::exchange(label, {}));
+      const std::string item_label = is_blank(text) ? "" : std::exchange(label, {});
+      builder.append_text(item_label);
+      builder.record_added_text(item_label);
       if (style.is_struck) {
         builder.append_struck_text(text);
       } else if (style.is_superscript) {

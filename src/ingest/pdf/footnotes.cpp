@@ -27,35 +27,6 @@ std::string_view remove_brackets(std::string_view mark) {
   return mark.substr(0, mark.find_last_not_of(").]") + 1);
 }
 
-// True for superscript text that may refer to a note, such as "12", "3,4" or "*".
-bool is_note_mark(std::string_view text) {
-  constexpr size_t kMaxMarkBytes = 12;
-  if (text.size() > kMaxMarkBytes) {
-    return false;
-  }
-  bool has_mark = false;
-  while (!text.empty()) {
-    const auto character = static_cast<char32_t>(consume_code_point(text));
-    if (std::u32string_view(U"0123456789*∗†‡").find(character) != std::u32string_view::npos) {
-      has_mark = true;
-    } else if (std::u32string_view(U",()[]").find(character) == std::u32string_view::npos) {
-      return false;
-    }
-  }
-  return has_mark;
-}
-
-// True if a number after text would be an exponent, as in "10" or "m".
-bool ends_with_base(std::string_view text) {
-  const size_t word_begin =
-      text.size() - (std::find_if_not(text.rbegin(), text.rbegin() + std::min<size_t>(text.size(), 4),
-                                      absl::ascii_isalnum) -
-                     text.rbegin());
-  const Words bases{"10", "2", "m", "cm", "mm", "km", "ft"};
-  return std::ranges::count(bases, text.substr(word_begin)) != 0 &&
-         !text.substr(0, word_begin).ends_with('.');
-}
-
 // Returns the marks of the notes to which superscript may refer.
 std::vector<std::string> list_marks(const PdfLine::Superscript& superscript) {
   std::vector<std::string> marks;

@@ -332,11 +332,13 @@ void extract_watermarks(std::span<PdfPage> pages) {
 
 }  // namespace
 
-void extract_margins(std::span<PdfPage> pages) {
+std::string extract_margins(std::span<PdfPage> pages) {
   extract_watermarks(pages);
   const float line_pitch = measure_line_pitch(pages);
   const std::array analyses{EdgeAnalysis(pages, kTop, line_pitch), EdgeAnalysis(pages, kBottom, line_pitch)};
   absl::flat_hash_set<std::string> kept_texts{""};
+  absl::flat_hash_set<std::string> patterns;
+  std::string added_text;
   for (size_t page_index = 0; page_index < pages.size(); ++page_index) {
     PdfPage& page = pages[page_index];
     std::array margin_rows{analyses[kTop].get_margin_rows(page_index),
@@ -353,7 +355,16 @@ void extract_margins(std::span<PdfPage> pages) {
         const EdgeRow& row = rows[edge == kTop ? index : rows.size() - 1 - index];
         const bool is_new = !row.is_recurring || kept_texts.insert(remove_page_numbers(row)).second;
         margin += is_new ? row.text + " " : "";
+        // Release 0.3.0 stored one row of each pattern, without its superscripts.
+        const bool is_first_of_pattern =
+            !row.is_recurring ||
+            (!is_bare_number(row) &&
+             patterns.insert(parse_clause_marker(row.text) ? row.text : row.pattern).second);
+        added_text += is_new && !is_first_of_pattern ? row.text : "";
         for (const size_t line_index : row.line_indexes) {
+          for (const PdfLine::Superscript& superscript : page.lines[line_index].superscripts) {
+            added_text += is_new && is_first_of_pattern ? superscript.text : "";
+          }
           page.lines[line_index].text.clear();
         }
       }
@@ -361,6 +372,7 @@ void extract_margins(std::span<PdfPage> pages) {
     }
     std::erase_if(page.lines, [](const PdfLine& line) { return line.text.empty(); });
   }
+  return added_text;
 }
 
 float measure_line_pitch(std::span<const PdfPage> pages) {

@@ -52,7 +52,7 @@ Result<FileText> read_word_boxes(std::string_view xhtml) {
   DRIFTLESS_RETURN_IF_ERROR(parse_word_boxes(xhtml, [&](PageWords words) {
     pages.push_back(group_page_lines(std::move(words), static_cast<uint32_t>(pages.size() + 1)));
   }));
-  extract_margins(pages);
+  const std::string added_text = extract_margins(pages);
   std::vector<size_t> empty_page_numbers;
   for (size_t index = 0; index < pages.size(); ++index) {
     if (!has_readable_text(pages[index])) {
@@ -67,6 +67,7 @@ Result<FileText> read_word_boxes(std::string_view xhtml) {
   }
   extract_footnotes(pages);
   TextBuilder builder;
+  builder.record_added_text(added_text);
   for (const PdfPage& page : pages) {
     for (const std::string& margin : page.margins) {
       TextBuilder margin_builder;

@@ -29,6 +29,7 @@ class ReaderVersionTest : public testing::TestWithParam<bool> {
 
   // Returns the number of times that the sync has converted the file.
   size_t sync_file(uint32_t reader_version, std::string_view text, const std::string& omitted_text = "") {
+    const std::string added_text = reader_version == 1 ? "" : "may not";
     const StoredFiles stored = store_.list_files();
     SourceFile file{.path = "lease",
                     .id = "lease",
@@ -41,7 +42,8 @@ class ReaderVersionTest : public testing::TestWithParam<bool> {
         .is_sync = true, .reader_version = reader_version, .wall_fields = store_.get_wall_fields()};
     const LoadPlan plan = plan_load({&file, 1}, stored, rules).value();
     for (const FileWrite& write : plan.writes) {
-      const FileContents contents{.documents = {{"", std::vector{std::string(text)}, omitted_text}}};
+      const FileContents contents{
+          .documents = {{"", std::vector{std::string(text)}, omitted_text, added_text}}};
       const FileLines lines = build_file_lines(write, contents, rules, {}, [&](const ListedDocument&) {
                                 return Result<std::vector<std::string>>(std::vector{get_document().text});
                               }).value();
@@ -72,6 +74,16 @@ TEST_P(ReaderVersionTest, a_new_reader_undoes_no_amendment) {
     EXPECT_EQ(sync_file(reader_version, kFixedText), 1);
     EXPECT_EQ(get_document().text, "The sublet.");
     EXPECT_EQ(sync_file(reader_version, kFixedText), 0);
+  }
+}
+
+TEST_P(ReaderVersionTest, a_new_reader_undoes_no_put_that_keeps_the_metadata) {
+  const SimulatedStore::Document loaded = get_document();
+  for (const char* text :
+       {"The sublet.", "The tenant sublet", "The sublet tenant.", "The tenant sublet. \u00A7"}) {
+    get_document() = {text, loaded.metadata};
+    EXPECT_EQ(sync_file(2, kFixedText), 1);
+    EXPECT_EQ(get_document().text, text);
   }
 }
 

@@ -32,5 +32,10 @@ TEST(PageDirectionTest, keeps_the_number_at_the_end_of_a_latin_name) {
               testing::ElementsAre("\u05D0", "Halcyon", "Fund", "2020", "\u05D1", "\u05D2"));
 }
 
+TEST(PageDirectionTest, keeps_an_amount_before_its_unit) {
+  EXPECT_THAT(read_row({"\u05D2", "\u05D1", "USD", "100", "\u05D0"}),
+              testing::ElementsAre("\u05D0", "100", "USD", "\u05D1", "\u05D2"));
+}
+
 }  // namespace
 }  // namespace driftless

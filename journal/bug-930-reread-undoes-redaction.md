@@ -1,0 +1,30 @@
+# Bug 930: the first sync after the upgrade undid redactions
+
+## Found by
+
+A review of [sync-planner.md](sync-planner.md) by a model.
+
+## How it showed
+
+Release 0.3.0 loaded 40 files. Five were then changed: by a put that removed a name, one that removed a Cyrillic name, one that swapped two words, a delete of a passage, and an
+amendment with all metadata. The first sync undid all five without a warning.
+
+## Cause
+
+That release recorded no hash of the text. Any stored text whose ASCII letters and digits were all in the new one counted as the old reader's.
+
+## Fix
+
+The readers report the text that 0.3.0 did not store (`added_text`), beside the text that only it stored (`omitted_text`). All characters but white space must balance exactly, and the
+stored ones must keep their order. A reader that reports too little therefore makes the sync keep the text and name the document.
+
+Consecutive passage versions were not used as evidence: a deleted passage already breaks the balance, and an update by filter also gives new versions.
+
+## Cost
+
+With the same 40 files, which include those of the scripts of bugs 601 and 602, the five changes stay and are named. The other 35 equal a fresh load, and 19 of them got another text.
+A fix that reorders or decodes text, or recovers an e-mail's body, needs a load without `--sync`. A put that changed only white space, a page or a clause is still undone.
+
+## Tests
+
+`tests/unit/cli/reader_version_test.cpp` and `tests/unit/ingest/added_text_test.cpp`.

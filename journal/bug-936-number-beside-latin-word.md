@@ -1,0 +1,25 @@
+# Bug 936: right-to-left PDFs swapped an amount and its unit
+
+## Found by
+
+An independent tester (a model).
+
+## How it showed
+
+`100 USD` was stored as `USD 100`, which 0.3.0 had read correctly.
+
+## Cause
+
+The fix of bug 606 appended a number to any Latin words to its left. Both orders are drawn alike.
+
+## Fix
+
+Only several Latin words take the number, as in `Halcyon Fund 2020`.
+
+## Cost
+
+`Windows 10` is reversed, as in 0.3.0, and so is `100 US dollars`.
+
+## Tests
+
+`keeps_an_amount_before_its_unit`.
