@@ -17,15 +17,14 @@ The sync decided while it read and wrote. One round of testing found 19 faults i
 | Finding copies in other sources | `document_content` has the digest of the bytes alone. | A prefix of `document_digest`: filters have no prefixes. That field keeps the form of 0.3.0, whose sync therefore skips the new documents after a rollback. |
 | A new reader | Each document records the reader's version and the hash of its text. A lower version is written once more, with its stored metadata. | No write for an equal text: the version would then be stored nowhere, and each sync would convert the file. |
 
-Release 0.3.0 recorded no text hash. Its text is replaced only if the new one, with what the reader now omits on purpose, has all its ASCII letters and digits, and its fields are in the order that `load` writes, which an
-amendment through the API changes. A redaction that only removes text, by a put or with all metadata repeated in that order, looks like the older reader's output and is undone.
+Release 0.3.0 recorded no text hash. [Bug 930](bug-930-reread-undoes-redaction.md) has the rule by which its text is replaced.
 
 ## Histories that look alike
 
 | The sync sees | It may also be | Outcome |
 |---|---|---|
 | An edit of a walled file, and a new file | A rename with an edit, and another file under the old name | The load stops if the new file shares over half of the stored word trigrams, and more than the file with the name. Below that, the new file has only its declared metadata. |
-| A rename, and a new file under the old name | A copy, and an edit of the original | The updates follow the bytes. With a later wall, the file under the old name is refused. |
+| A rename, and a new file under the old name | A copy, and an edit of the original | The updates follow the bytes. With a later wall, the file under the old name is refused. If it has most of the stored text, see [bug 931](bug-931-edit-beside-copy.md). |
 | An edit | A removal, and another contract under that name. Or a move of a file with an equal copy, whose sync was killed. | The document keeps its updates and its walls. |
 | A move from one of several equal documents | A move from another | It is refused if they differ. |
 | An e-mail with a later wall, and an attachment without | An update of the e-mail alone, or one between the writes of the e-mail and of a new attachment | The attachment stays as it is. |

@@ -72,6 +72,19 @@ bool have_equal_user_fields(const ListedDocument& left, const ListedDocument& ri
   return is_subset(left_fields, right_fields) && is_subset(right_fields, left_fields);
 }
 
+// Whether an edit of file may keep a value of stored that a new document of file would lack.
+bool has_values_to_keep(const StoredFile& stored, const SourceFile& file, const WallFields& wall_fields) {
+  const json::object declared = parse_metadata(file.converted_metadata);
+  return std::ranges::any_of(stored.documents, [&](const auto& entry) {
+    return std::ranges::any_of(parse_metadata(entry.second.metadata), [&](const auto& member) {
+      const json::value* value = declared.if_contains(member.key());
+      return is_user_field(member.key()) &&
+             (value == nullptr || (*value != member.value() &&
+                                   (!wall_fields || wall_fields->contains(fold_field_name(member.key())))));
+    });
+  });
+}
+
 // What the plan concludes about one StoredFile.
 struct StoredState {
   const StoredFile* stored = nullptr;
@@ -121,6 +134,7 @@ class LoadPlanner {
     }
     std::ranges::for_each(files_, std::bind_front(&LoadPlanner::check_occupant, this));
     DRIFTLESS_RETURN_IF_ERROR(check_later_walls());
+    std::ranges::for_each(files_, std::bind_front(&LoadPlanner::add_edited_walled_file, this));
     plan_.may_delete = rules_.is_sync && unidentified_file_ == nullptr;
     std::ranges::for_each(files_, std::bind_front(&LoadPlanner::plan_file, this));
     if (rules_.is_sync) {
@@ -259,9 +273,6 @@ class LoadPlanner {
   void find_origins(FileState& state) {
     const SourceFile& file = *state.file;
     std::vector<StoredState*> origins = list_vacated_files(file);
-    if (origins.empty() || file.ownership == Ownership::kContested) {
-      return;
-    }
     const auto has_other_declarations = [&](const StoredState* origin) {
       const auto is_declared_alike = [&](const StoredFile* stored) {
         return file.has_declarations_of(stored->get_first_document());
@@ -269,6 +280,15 @@ class LoadPlanner {
       return !is_declared_alike(origin->stored) &&
              std::ranges::none_of(list_copies(compute_file_key(*origin->stored)), is_declared_alike);
     };
+    // The text and the declarations both show that the origin's own file was edited, and that this is a copy.
+    std::erase_if(origins, [&](const StoredState* origin) {
+      return origin->owner != nullptr && origin->owner->resembles_stored_text &&
+             origin->owner->has_declarations_of(origin->stored->get_first_document()) &&
+             !origin->stored->has_later_wall() && has_other_declarations(origin);
+    });
+    if (origins.empty() || file.ownership == Ownership::kContested) {
+      return;
+    }
     if (!std::ranges::all_of(origins, has_other_declarations)) {
       origins.erase(std::remove_if(origins.begin(), origins.end(), has_other_declarations), origins.end());
     }
@@ -380,6 +400,15 @@ class LoadPlanner {
           "version, load it by itself with the wall's value. If it is another contract, run delete --filter "
           "document={0} once the other file is stored",
           state.file->id);
+    } else if (is_edit && occupant->has_moved() && state.file->resembles_stored_text &&
+               !rules_.may_remove_walls &&
+               has_values_to_keep(*occupant->stored, *state.file, rules_.wall_fields)) {
+      state.refusal = fmt::format(
+          "the document \"{0}\" has metadata that this file does not declare, and its bytes are now in "
+          "another "
+          "file. If this file is its new version, load it by itself. If it is another contract, run delete "
+          "--filter document={0} once the other file is stored",
+          state.file->id);
     } else if (unidentified_file_ != nullptr) {
       state.refusal =
           fmt::format("not loaded, because its document may have moved to {}, which cannot be read",
@@ -390,6 +419,15 @@ class LoadPlanner {
     occupant->must_stay |= !state.is_deferred;
     if (state.is_deferred) {
       deferred_files_.insert(state.file);
+    }
+  }
+
+  // A later wall also covers the copies of the bytes with which this load amends its document.
+  void add_edited_walled_file(const FileState& state) {
+    if (state.occupant != nullptr && state.occupant->owner == state.file && !state.has_stayed &&
+        state.origins.empty() && !state.occupant->has_moved() && !state.file->bytes_digest.empty() &&
+        state.occupant->stored->has_later_wall()) {
+      walled_files_[state.file->bytes_digest].push_back(state.occupant->stored);
     }
   }
 

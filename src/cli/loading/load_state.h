@@ -62,7 +62,10 @@ struct SourceFile {
   Ownership ownership = Ownership::kNone;
   bool is_skipped = false;   // It only keeps its documents.
   std::string bytes_digest;  // Empty if the file cannot be read.
-  std::string source;        // For kSourceField.
+  // It has other bytes than the StoredFile that it owns, and most of its text. Set only if another file or
+  // document has the stored bytes.
+  bool resembles_stored_text = false;
+  std::string source;  // For kSourceField.
   std::string load_id;
   bool has_declared_id = false;
   bool is_partial = false;  // See InputFile::is_partial_load.

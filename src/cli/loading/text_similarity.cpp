@@ -34,4 +34,10 @@ double compute_similarity(const WordTrigrams& left, const WordTrigrams& right) {
                         : static_cast<double>(shared.size()) / (left.size() + right.size() - shared.size());
 }
 
+double compute_containment(const WordTrigrams& part, const WordTrigrams& whole) {
+  const auto shared_count =
+      std::ranges::count_if(part, [&](uint64_t hash) { return std::ranges::binary_search(whole, hash); });
+  return part.empty() ? 0 : static_cast<double>(shared_count) / static_cast<double>(part.size());
+}
+
 }  // namespace driftless

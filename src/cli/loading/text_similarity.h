@@ -16,4 +16,7 @@ WordTrigrams hash_word_trigrams(std::span<const std::string> stored_texts);
 // Returns the Jaccard index, from 0 to 1.
 double compute_similarity(const WordTrigrams& left, const WordTrigrams& right);
 
+// Returns the fraction of part that is in whole, or 0 if part is empty.
+double compute_containment(const WordTrigrams& part, const WordTrigrams& whole);
+
 }  // namespace driftless

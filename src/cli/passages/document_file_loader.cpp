@@ -98,6 +98,7 @@ Status DocumentFileLoader::plan_round(const InputFiles& inputs) {
       survey_load(client_, sender_.get_headers(), options_, inputs, outdated_ids_, file_reader_);
   DRIFTLESS_RETURN_IF_ERROR(survey);
   round_.survey = std::move(*survey);
+  DRIFTLESS_RETURN_IF_ERROR(compare_edited_files(client_, round_.survey, file_reader_));
   Result<LoadPlan> plan = plan_load(round_.survey.files, round_.survey.stored_files, round_.survey.rules);
   DRIFTLESS_RETURN_IF_ERROR(plan);
   round_.plan = std::move(*plan);

@@ -1,5 +1,8 @@
 #include "cli/passages/edited_files.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "cli/loading/text_similarity.h"
@@ -28,6 +31,41 @@ const ListedDocument* find_predecessor(const FileWrite& write) {
 }
 
 }  // namespace
+
+Status compare_edited_files(GatewayClient& client, LoadSurvey& survey, SourceFileReader& reader) {
+  if (!survey.rules.is_sync) {
+    return {};
+  }
+  absl::flat_hash_set<std::string_view> file_digests;
+  for (const SourceFile& file : survey.files) {
+    file_digests.insert(file.bytes_digest);
+  }
+  absl::flat_hash_map<std::string_view, size_t> stored_counts;  // By the digest of their bytes.
+  for (const auto& [id, stored] : survey.stored_files) {
+    ++stored_counts[stored.get_first_document().record.bytes_digest];
+  }
+  for (SourceFile& file : survey.files) {
+    // A file with stored bytes has stayed or moved.
+    if (file.ownership != Ownership::kOwner || file.bytes_digest.empty() ||
+        stored_counts.contains(file.bytes_digest)) {
+      continue;
+    }
+    const ListedDocument& document = survey.stored_files.at(file.id).get_first_document();
+    const std::string& digest = document.record.bytes_digest;
+    if (digest.empty() || (!file_digests.contains(digest) && stored_counts.at(digest) == 1)) {
+      continue;
+    }
+    const Result<std::vector<std::string>> texts = read_stored_texts(client, document);
+    // The conditional writes and deletes detect a document that has changed since it was listed.
+    if (!texts && texts.error().code != ErrorCode::kPreconditionFailed) {
+      return tl::unexpected(texts.error());
+    }
+    file.resembles_stored_text =
+        !texts || compute_containment(hash_word_trigrams(*texts), hash_file_trigrams(file, reader)) >
+                      kMinSuccessorSimilarity;
+  }
+  return {};
+}
 
 Status check_edited_files(GatewayClient& client, const LoadPlan& plan, const LoadRules& rules,
                           SourceFileReader& reader) {

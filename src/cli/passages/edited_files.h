@@ -1,13 +1,17 @@
-// A file behind a later wall that has other bytes was either edited, or renamed and edited while another file
-// took its name. Only the texts can tell these apart.
+// A file that has other bytes was either edited, or renamed while another file took its name. Only the texts
+// can tell these apart.
 #pragma once
 
 #include "cli/passages/load_survey.h"
 
 namespace driftless {
 
-// Fails with kConflict if the plan writes a file outside that wall whose text is mostly that of the document,
-// and closer to it than the text of the file with its name.
+// Sets SourceFile::resembles_stored_text for the files of a sync.
+[[nodiscard]] Status compare_edited_files(GatewayClient& client, LoadSurvey& survey,
+                                          SourceFileReader& reader);
+
+// Fails with kConflict if the plan writes a file outside the later wall of an edited document, whose text is
+// mostly that of the document, and closer to it than the text of the file with its name.
 [[nodiscard]] Status check_edited_files(GatewayClient& client, const LoadPlan& plan, const LoadRules& rules,
                                         SourceFileReader& reader);
 

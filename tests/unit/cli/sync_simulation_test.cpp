@@ -75,6 +75,12 @@ class SimulatedSync {
   }
 
  private:
+  bool is_edited(const std::string& path) const {
+    const auto found = store_.get_documents().find(path);
+    return found != store_.get_documents().end() && parse_text(found->second.text) != files_.at(path) &&
+           parse_text(found->second.text).number == files_.at(path).number;
+  }
+
   void plan_round() {
     stored_ = store_.list_files();
     sources_.clear();
@@ -83,6 +89,7 @@ class SimulatedSync {
                           .id = path,
                           .ownership = stored_.contains(path) ? Ownership::kOwner : Ownership::kNone,
                           .bytes_digest = file.get_digest(),
+                          .resembles_stored_text = is_edited(path),
                           .source = "file-" + path,
                           .load_id = "load"});
       sources_.back().declare_metadata(fmt::format(R"({{"access":"open","client":"{}"}})", file.get_client()),
@@ -227,6 +234,7 @@ class SyncSimulation {
         {"swap", &SyncSimulation::swap_files, 3},
         {"renumber", &SyncSimulation::renumber_files, 2},
         {"link", &SyncSimulation::link_file, 1},
+        {"edit beside copy", &SyncSimulation::edit_beside_copy, 1},
         {"remove", &SyncSimulation::remove_file, 2},
         {"update", &SyncSimulation::update_contract, 4},
         {"reader", &SyncSimulation::upgrade_reader, 1},
@@ -332,6 +340,31 @@ class SyncSimulation {
       moved_numbers_.insert(files_[path].number);
       contracts_[files_[path].number].has_link = true;
     }
+  }
+
+  // Copies a file before or after an edit, checks two syncs, and returns to the earlier state.
+  void edit_beside_copy() {
+    settle_cluster();
+    const std::string path = choose_path();
+    const std::string copy_path = choose_path();
+    if (!files_.contains(path) || files_.contains(copy_path) || contracts_[files_[path].number].has_link) {
+      return;
+    }
+    const std::tuple earlier_state{files_, contracts_, store_.get_documents()};
+    Contract& contract = contracts_[files_[path].number];
+    const bool has_former_bytes = choose_number(2) == 0;
+    files_[copy_path] = files_[path];
+    files_[copy_path].version += has_former_bytes ? 0 : 1;
+    ++files_[path].version;
+    contract.is_redacted = false;
+    contract.has_link = !has_former_bytes;  // A copy of the new bytes gets only the wall.
+    for (int count = 0; count < 2; ++count) {
+      EXPECT_EQ(run_whole_sync().first.empty(),
+                !has_former_bytes || !(contract.is_tagged || contract.is_walled));
+      EXPECT_EQ(store_.get_documents().at(path).metadata.contains("tag"), contract.is_tagged);
+      EXPECT_TRUE(store_.get_documents().contains(copy_path));
+    }
+    std::tie(files_, contracts_, store_.get_documents()) = earlier_state;
   }
 
   void remove_file() {
