@@ -1,6 +1,8 @@
 // Requests to the gateway, and the API key that they carry.
 
 const REQUEST_TIMEOUT_MS = 5000;
+const MAX_ATTEMPT_COUNT = 8;
+const RETRY_DELAY_MS = 1000;
 const KEY_STORAGE_NAME = "driftless-api-key";
 // fetch() throws on a header value beyond Latin-1.
 const KEY_PATTERN = /^[\x20-\x7e]+$/;
@@ -69,10 +71,34 @@ export async function requestText(path, body, timeoutMs = REQUEST_TIMEOUT_MS, ke
   if (response.status === 401 && key === sessionStorage.getItem(KEY_STORAGE_NAME)) {
     sessionStorage.clear();
   }
+  if (response.status === 401 && key === (hasApiKey && storedKey)) {
+    dispatchEvent(new Event("unauthorized"));
+  }
   if (!response.ok || response.headers.get("Content-Type")?.startsWith("text/html")) {
     throw Object.assign(new Error(readErrorMessage(response.status, text)), { status: response.status });
   }
   return text;
+}
+
+export const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
+
+// While it is positive, the dashboard does not poll, which would use up the key's rate.
+export let rateLimitedRequestCount = 0;
+
+// Returns the result of sendRequest(), which it repeats after a 429.
+export async function retryRateLimited(sendRequest) {
+  for (let attemptCount = 1; ; ++attemptCount) {
+    try {
+      return await sendRequest();
+    } catch (error) {
+      if (error.status !== 429 || attemptCount === MAX_ATTEMPT_COUNT) {
+        throw error;
+      }
+    }
+    ++rateLimitedRequestCount;
+    await sleep(RETRY_DELAY_MS);
+    --rateLimitedRequestCount;
+  }
 }
 
 export const requestJson = async (path) => JSON.parse(await requestText(path));

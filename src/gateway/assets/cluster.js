@@ -27,7 +27,7 @@ function renderTotals(state) {
   );
 }
 
-function renderProblems({ nodes, gateways, controllers, shards }) {
+function renderProblems({ nodes, gateways, controllers, shards, split }) {
   const deadNames = [...nodes, ...gateways, ...controllers].filter((member) => !member.alive).map(({ name }) => name);
   const problems = deadNames.length > 0 ? [[`Dead processes: ${formatNames(deadNames)}`]] : [];
   for (const [reason, blocked] of Map.groupBy(shards, (shard) => shard.blocked_reason)) {
@@ -38,6 +38,9 @@ function renderProblems({ nodes, gateways, controllers, shards }) {
   }
   for (const command of new Set(shards.map((shard) => shard.unblock_command).filter(Boolean))) {
     problems.push(["If the disks that it names are gone for good, run ", command]);
+  }
+  if (split) {
+    problems.push([`The split is at ${split.shard_count} of ${split.target_shard_count} shards: ${split.waiting_for}`]);
   }
   getElement("problems").hidden = problems.length === 0;
   renderList("problems", problems, ([text, command]) =>

@@ -23,6 +23,8 @@ async function createValueList(field, { parameters, hasContracts, runSearch }) {
   const chosen = parameters.getAll(name);
   const reply = await fetchCount(replaceValues(parameters, name, []), { group_by: field, distinct: hasContracts ? "document" : undefined });
   const groups = reply.groups.map(({ value, count }) => ({ value: String(value), count }));
+  // A ticked value without matches stays, so that it can be unticked.
+  groups.push(...chosen.filter((value) => !groups.some((group) => group.value === value)).map((value) => ({ value, count: 0 })));
   const createChoice = ({ value, count }) => {
     const checked = chosen.includes(value);
     const onchange = () => runSearch(replaceValues(parameters, name, checked ? chosen.filter((each) => each !== value) : [...chosen, value]));

@@ -1,14 +1,15 @@
 // The list item of one contract in the contract search.
 import { fetchContractHits } from "./contract_requests.js";
+import { getDocumentId } from "./document_versions.js";
 import { createElement } from "./elements.js";
-import { createNeighbors, getDocumentId } from "./neighbors.js";
+import { createNeighbors, showButtonError } from "./neighbors.js";
 
 const MAX_LISTED_FIELD_COUNT = 6;
 const MAX_VALUE_LENGTH = 80;
 const CONTRACT_HIT_COUNT = 5;
 
 // `load` adds the others, which identify the file.
-export const isUserField = (name) => !/^document(_source|_load|_digest)?$/.test(name);
+export const isUserField = (name) => !/^document(_source|_load|_digest|_content)?$/.test(name);
 
 // The offsets of highlights count code points.
 function createHighlightedText({ text, highlights = [] }) {
@@ -33,10 +34,10 @@ function createMetadata(metadata) {
   return createElement("small", {}, ...fields.flatMap((field) => [" · ", field]).slice(1));
 }
 
-function createPassage(hit, { documentDigests, findSimilar }, ...otherActions) {
-  const neighbors = createNeighbors(hit, { isQueryWord: () => false, documentDigests });
+function createPassage(hit, { documentVersions, findSimilar }, ...otherActions) {
+  const neighbors = createNeighbors(hit, { isQueryWord: () => false, documentVersions });
   const citation = [hit.clause && `Clause ${hit.clause}`, hit.page && `Page ${hit.page}`].filter(Boolean).join(" · ");
-  const similarButton = createElement("button", { className: "link similar", onclick: () => findSimilar(hit.id) }, "More like this");
+  const similarButton = createElement("button", { className: "link similar", onclick: () => findSimilar(hit) }, "More like this");
   return createElement(
     "div",
     { className: "hit" },
@@ -48,24 +49,28 @@ function createPassage(hit, { documentDigests, findSimilar }, ...otherActions) {
   );
 }
 
-// Its passages replace the one on display, so that two versions of a contract never appear together.
+// Its passages replace the one on display. They must belong to the version whose metadata is above them.
 function createContractButton(hit, results, container) {
   const button = createElement("button", { className: "link contract" }, "More in this contract");
-  button.addEventListener("click", async () => {
+  button.onclick = async () => {
     try {
-      const { hits } = await fetchContractHits(results.search, getDocumentId(hit), CONTRACT_HIT_COUNT);
-      const context = { ...results, documentDigests: new Map() };
-      const note = ["No passage of this contract matches any longer.", "No other passage of this contract matches."][hits.length];
-      container.replaceChildren(...hits.map((each) => createPassage(each, context)), createElement("small", {}, note ?? ""));
+      const { hits } = await fetchContractHits(results.search, getDocumentId(hit), CONTRACT_HIT_COUNT + 1);
+      const shownHits = hits.slice(0, CONTRACT_HIT_COUNT);
+      // A copy of the first hit is read again, which checks the version even if nothing matches any longer.
+      await results.documentVersions.addHits(shownHits.length > 0 ? shownHits : [{ ...hit }]);
+      const note = hits.length > shownHits.length
+        ? `These are the closest ${CONTRACT_HIT_COUNT}. More passages of this contract match.`
+        : ["No passage of this contract matches any longer.", "No other passage of this contract matches."][hits.length];
+      container.replaceChildren(...shownHits.map((each) => createPassage(each, results)), createElement("small", {}, note ?? ""));
       container.parentElement.focus({ preventScroll: true });
     } catch (error) {
-      Object.assign(button, { textContent: "That failed. Try again", title: error.message });
+      showButtonError(button, error);
     }
-  });
+  };
   return button;
 }
 
-// results has the body of the search, a map for createNeighbors, and the function findSimilar(passageId).
+// results has the body of the search, documentVersions, and the function findSimilar(hit).
 export function createContractRow(hit, results) {
   const container = createElement("div", {});
   container.append(createPassage(hit, results, getDocumentId(hit) === hit.id ? "" : createContractButton(hit, results, container)));

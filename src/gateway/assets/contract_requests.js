@@ -2,10 +2,11 @@
 //
 //   q, match, scope   the fields of the form
 //   like              the ID of a passage, whose text replaces q, and whose contract is left out
+//   like_hash         the hash of that text. A link must not hold the text, which a wall may hide from its recipient.
 //   is:FIELD          an accepted value, repeatable
 //   gte:FIELD, lte:FIELD   the bounds of a range
-import { requestText } from "./api.js";
-import { getDocumentId } from "./neighbors.js";
+import { requestText, retryRateLimited } from "./api.js";
+import { DocumentChangedError, getDocumentId } from "./document_versions.js";
 
 const SEARCH_TIMEOUT_MS = 10000;
 const REQUEST_TIMEOUT_MS = 60000;
@@ -25,12 +26,7 @@ export class ExactNumber extends Number {
 }
 
 async function sendRequest(path, body) {
-  const text = await requestText(path, body, REQUEST_TIMEOUT_MS).catch((error) => {
-    if (error.status === 401) {
-      dispatchEvent(new Event("unauthorized"));
-    }
-    throw error;
-  });
+  const text = await retryRateLimited(() => requestText(path, body, REQUEST_TIMEOUT_MS));
   return JSON.parse(text, (_, value, context) => (typeof value === "number" ? new ExactNumber(value, context?.source) : value));
 }
 
@@ -53,17 +49,46 @@ function buildConditions(parameters) {
 
 export const fetchSchema = async () => (await sendRequest("v1/schema")).fields;
 
+// 32-bit FNV-1a. crypto.subtle is missing without TLS.
+export const hashText = (text) =>
+  (new TextEncoder().encode(text).reduce((hash, byte) => Math.imul(hash ^ byte, 0x01000193), 0x811c9dc5) >>> 0).toString(16);
+
+// An amendment may have given the ID to another clause. likedTexts has the texts that were on display, by their hashes.
+async function fetchLikedText(parameters, likedTexts) {
+  const [id, hash] = [parameters.get("like"), parameters.get("like_hash")];
+  const text = likedTexts.get(hash) ?? (await sendRequest(`v1/passage?id=${encodeURIComponent(id)}`)).text;
+  if (hash !== null && hashText(text) !== hash) {
+    throw new DocumentChangedError(getDocumentId({ id }));
+  }
+  return text;
+}
+
 // Returns the body of a search with one hit for each contract. It fails instead of being partial.
-export async function buildSearch(parameters) {
-  const likedId = parameters.get("like");
-  const liked = likedId && (await sendRequest(`v1/passage?id=${encodeURIComponent(likedId)}`));
-  const query = liked ? liked.text : (parameters.get("q") ?? parameters.get("match").replace(/\b(AND|OR|NOT)\b(?=.)/g, ""));
+export async function buildSearch(parameters, likedTexts) {
+  const liked = parameters.get("like");
+  const query = liked
+    ? await fetchLikedText(parameters, likedTexts)
+    : (parameters.get("q") ?? parameters.get("match").replace(/\b(AND|OR|NOT)\b(?=.)/g, ""));
   // Nearly each word of a hit would be among those of a whole passage.
   const highlight = !liked || parameters.has("match");
   return { query, ...buildConditions(parameters), highlight, collapse: "document", allow_partial: false, timeout_ms: SEARCH_TIMEOUT_MS };
 }
 
-export const fetchHits = (search, fields) => sendRequest("v1/search", { ...search, ...fields });
+const fetchHits = (search, fields) => sendRequest("v1/search", { ...search, ...fields });
+
+// Returns an answer with one hit for each contract. With the scope "document", a contract's best passage may have none
+// of the terms. Its best passage that meets them alone then takes its position, if it has one.
+export async function fetchBestHits(search, fields) {
+  const answer = await fetchHits(search, fields);
+  const documentIds = answer.hits.filter((hit) => !hit.highlights?.length && getDocumentId(hit) !== hit.id).map(getDocumentId);
+  if (search.scope !== "document" || !search.match || documentIds.length === 0) {
+    return answer;
+  }
+  const filter = [...(search.filter ?? []), { document: { any_of: documentIds } }];
+  const { hits } = await fetchHits(search, { k: documentIds.length, scope: "passage", filter });
+  const hitsByDocument = new Map(hits.map((hit) => [getDocumentId(hit), hit]));
+  return { ...answer, hits: answer.hits.map((hit) => hitsByDocument.get(getDocumentId(hit)) ?? hit) };
+}
 
 export const fetchContractHits = (search, documentId, k) =>
   fetchHits(search, { k, collapse: false, filter: [...(search.filter ?? []), { document: documentId }] });

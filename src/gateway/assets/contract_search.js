@@ -1,8 +1,9 @@
 // The contract search: runs the search of the current history entry, and shows its total, its facets and its hits.
 import { clearFacets, renderActiveFilters, renderFacets } from "./contract_facets.js";
 import { createContractRow, isUserField } from "./contract_hits.js";
-import { buildSearch, fetchContracts, fetchCount, fetchHits, fetchSchema } from "./contract_requests.js";
+import { buildSearch, fetchBestHits, fetchContracts, fetchCount, fetchSchema, hashText } from "./contract_requests.js";
 import { convertHitToRow, saveRows } from "./csv_export.js";
+import { DocumentVersions } from "./document_versions.js";
 import { formatCount, getElement } from "./elements.js";
 import { loadSearch, saveSearch } from "./search_history.js";
 import "./sign_in.js";
@@ -14,6 +15,8 @@ const MAX_EXPORTED_HIT_COUNT = 1000;
 let currentResults = null;
 // The types of the declared fields, and "keyword" for the others that a hit has had. A search without hits keeps its facets.
 const fieldTypes = new Map();
+// The texts of "More like this", by their hashes.
+const likedTexts = new Map();
 
 const formatAmount = (count, noun) => `${formatCount(count)} ${noun}${Number(count) === 1 ? "" : "s"}`;
 
@@ -45,15 +48,34 @@ function describeTotal(parameters, contractCount, passageCount) {
   return parameters.get("scope") === "document" ? `${contracts} ${verb}` : `${contracts} ${verb}, in ${formatAmount(passageCount, "passage")}`;
 }
 
+// An amendment can move a contract to a page that has already been fetched.
+function renderListStatus({ cursor, hits, contractCount }) {
+  const isIncomplete = !cursor && hits.length < contractCount;
+  const notice = `The list has only ${formatCount(hits.length)} of them. The contracts have changed, so search again.`;
+  renderStatus(isIncomplete ? "error" : "done", isIncomplete ? notice : "");
+}
+
+// A hidden button would make the list look complete, and a disabled one would lose the keyboard focus.
+function renderMoreButton(textContent, isBusy = false) {
+  Object.assign(getElement("more-hits"), { textContent, ariaDisabled: String(isBusy) });
+}
+
 async function showNextPage(results, isCurrent) {
-  getElement("more-hits").hidden = true;
+  renderMoreButton("Searching…", true);
   renderStatus("muted", "Searching…");
-  const answer = await fetchHits(results.search, { k: PAGE_HIT_COUNT, cursor: results.cursor }).finally(() => {
-    getElement("more-hits").hidden &&= !(isCurrent() && results.cursor);
-  });
+  let answer;
+  try {
+    answer = await fetchBestHits(results.search, { k: PAGE_HIT_COUNT, cursor: results.cursor });
+    await results.documentVersions.addHits(answer.hits);
+  } finally {
+    if (isCurrent()) {
+      renderMoreButton("More results");
+    }
+  }
   if (!isCurrent()) {
     return;
   }
+  results.hits.push(...answer.hits);
   const rows = answer.hits.filter(({ id }) => id !== results.parameters.get("like")).map((hit) => createContractRow(hit, results));
   getElement("hits").append(...rows);
   if (results.cursor) {
@@ -61,16 +83,21 @@ async function showNextPage(results, isCurrent) {
   }
   results.cursor = answer.next_cursor;
   getElement("more-hits").hidden = !results.cursor;
-  renderStatus("done", "");
+  renderListStatus(results);
   const names = answer.hits.flatMap((hit) => Object.keys(hit.metadata));
   names.filter((name) => isUserField(name) && !fieldTypes.has(name)).forEach((name) => fieldTypes.set(name, "keyword"));
 }
 
-async function showSummary({ parameters }, isCurrent) {
+async function showSummary(results, isCurrent) {
+  const { parameters } = results;
   const counts = await Promise.all([fetchCount(parameters, { distinct: "document" }), fetchCount(parameters)]);
   if (isCurrent()) {
     const [contractCount, passageCount] = counts.map(({ count }) => Number(count));
     getElement("total").textContent = describeTotal(parameters, contractCount, passageCount);
+    results.contractCount = contractCount;
+    if (!results.cursor) {
+      renderListStatus(results);
+    }
     getElement("export-hits").hidden = passageCount === 0;
     getElement("export-contracts").hidden = contractCount === 0;
     const fields = [...fieldTypes].map(([field, type]) => ({ field, type }));
@@ -78,10 +105,12 @@ async function showSummary({ parameters }, isCurrent) {
   }
 }
 
-function findSimilar(passageId) {
+function findSimilar({ id, text }) {
   const parameters = new URLSearchParams(currentResults.parameters);
   ["q", "match", "scope"].forEach((name) => parameters.delete(name));
-  parameters.set("like", passageId);
+  parameters.set("like", id);
+  parameters.set("like_hash", hashText(text));
+  likedTexts.set(hashText(text), text);
   runSearch(parameters);
   scrollTo(0, 0);
 }
@@ -92,7 +121,7 @@ function showSearch(parameters) {
   getElement("scope").value = parameters.get("scope") ?? "passage";
   ["hits", "total", "facets"].forEach((id) => getElement(id).replaceChildren());
   ["more-hits", "export-hits", "export-contracts"].forEach((id) => (getElement(id).hidden = true));
-  currentResults = ["q", "match", "like"].some((name) => parameters.has(name)) ? { parameters, documentDigests: new Map(), findSimilar } : null;
+  currentResults = ["q", "match", "like"].some((name) => parameters.has(name)) ? { parameters, hits: [], documentVersions: new DocumentVersions(), findSimilar } : null;
   getElement("results").hidden = currentResults === null;
   if (currentResults === null) {
     return;
@@ -101,12 +130,19 @@ function showSearch(parameters) {
   renderActiveFilters(parameters, runSearch);
   renderStatus("muted", "Searching…");
   runStep(results, "The search", async (isCurrent) => {
-    const [search, declarations] = await Promise.all([buildSearch(parameters), fetchSchema()]);
+    const [search, declarations] = await Promise.all([buildSearch(parameters, likedTexts), fetchSchema()]);
     if (isCurrent()) {
       results.search = search;
       declarations.forEach(({ field, type }) => fieldTypes.set(field, type));
       await showNextPage(results, isCurrent);
-      await runStep(results, "The count", () => isCurrent() && showSummary(results, isCurrent));
+    }
+    if (isCurrent()) {
+      // The error replaces the total, where a later page does not erase it.
+      await showSummary(results, isCurrent).catch((error) => {
+        if (isCurrent()) {
+          getElement("total").textContent = `The count failed: ${error.message}.`;
+        }
+      });
     }
   });
 }
@@ -116,12 +152,12 @@ function runSearch(parameters) {
   showSearch(parameters);
 }
 
-// The filters stay. A new description replaces "More like this".
+// The filters stay. A new description or new terms replace "More like this".
 function readForm() {
   const parameters = new URLSearchParams(currentResults?.parameters ?? loadSearch());
   const [q, match] = [getElement("query").value.trim(), getElement("match").value.trim()];
-  const like = q === "" && parameters.get("like");
-  for (const [name, value] of Object.entries({ q, match, like, scope: getElement("scope").value === "document" && "document" })) {
+  const [like, likeHash] = ["like", "like_hash"].map((name) => q === "" && match === "" && parameters.get(name));
+  for (const [name, value] of Object.entries({ q, match, like, like_hash: likeHash, scope: getElement("scope").value === "document" && "document" })) {
     value ? parameters.set(name, value) : parameters.delete(name);
   }
   return parameters;
@@ -144,12 +180,17 @@ function addExport(buttonId, fileName, fetchRows) {
 function clearPage() {
   showSearch(new URLSearchParams());
   fieldTypes.clear();
+  likedTexts.clear();
   clearFacets();
 }
 
-addExport("export-hits", "hits.csv", async ({ search }) => {
-  const { hits } = await fetchHits(search, { k: MAX_EXPORTED_HIT_COUNT, highlight: false });
-  return [hits.map(convertHitToRow), hits.length === MAX_EXPORTED_HIT_COUNT ? "That is the limit for hits. The contract list has none." : ""];
+addExport("export-hits", "hits.csv", async ({ search, hits: shownHits }) => {
+  const { hits } = await fetchBestHits(search, { k: MAX_EXPORTED_HIT_COUNT, highlight: search.scope === "document" });
+  const formatHit = (hit) => JSON.stringify([hit?.id, hit?.text, hit?.metadata]);
+  if (shownHits.slice(0, MAX_EXPORTED_HIT_COUNT).some((hit, index) => formatHit(hit) !== formatHit(hits[index]))) {
+    throw new Error("the hits on display have changed, so search again");
+  }
+  return [hits.map(convertHitToRow), hits.length === MAX_EXPORTED_HIT_COUNT ? "That is the limit for hits, so more may match. The contract list has no limit." : ""];
 });
 addExport("export-contracts", "contracts.csv", async ({ parameters }) => [
   (await fetchContracts(parameters)).map(({ value, count }) => new Map(Object.entries({ document: value, count }))),
@@ -159,13 +200,17 @@ getElement("search-form").addEventListener("submit", (event) => {
   runSearch(readForm());
 });
 getElement("scope").addEventListener("change", () => currentResults && runSearch(readForm()));
-getElement("more-hits").addEventListener("click", () => runStep(currentResults, "The search", showNextPage.bind(null, currentResults)));
+getElement("more-hits").addEventListener("click", ({ target }) => {
+  if (target.ariaDisabled !== "true") {
+    runStep(currentResults, "The search", showNextPage.bind(null, currentResults));
+  }
+});
 addEventListener("unauthorized", () => {
   clearPage();
   getElement("key-form").hidden = false;
   getElement("page").hidden = true;
 });
-addEventListener("popstate", () => showSearch(loadSearch()));
+["popstate", "repeat-search"].forEach((type) => addEventListener(type, () => showSearch(loadSearch())));
 // The back-forward cache would bring back the hits and the key of a user who has signed out.
 addEventListener("pagehide", clearPage);
 addEventListener("pageshow", (event) => event.persisted && location.reload());

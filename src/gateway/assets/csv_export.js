@@ -1,6 +1,6 @@
 // Saves results in the form of `driftless --format csv`, which Excel opens without running or changing a cell.
+import { getDocumentId } from "./document_versions.js";
 import { createElement } from "./elements.js";
-import { getDocumentId } from "./neighbors.js";
 
 // Excel continues a cell of over 32,767 characters in further rows, without its quotes.
 const MAX_CELL_BYTES = 32000;

@@ -1,11 +1,11 @@
 // Polls the gateway and updates the panels.
-import { requestJson } from "./api.js";
+import { rateLimitedRequestCount, requestJson, sleep } from "./api.js";
 import { renderCluster } from "./cluster.js";
 import { getElement } from "./elements.js";
 import { renderIncidents } from "./incidents.js";
 import { updateLatency } from "./latency.js";
 import { clearSearch } from "./search.js";
-import { renderShards } from "./shards.js";
+import { renderShards, renderUnknownShards } from "./shards.js";
 import "./sign_in.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -33,7 +33,10 @@ async function updateClusterState() {
     renderCluster(state);
     renderShards(state);
     renderConnectionError(state.active_controller ? null : new Error("no controller is reachable"));
-  }, renderConnectionError);
+  }, (error) => {
+    renderUnknownShards();
+    renderConnectionError(error);
+  });
 }
 
 async function updateIncidents() {
@@ -46,8 +49,10 @@ async function pollForever(update) {
     if (document.hidden) {
       await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
     }
-    await update().catch(reportError);
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    if (rateLimitedRequestCount === 0) {
+      await update().catch(reportError);
+    }
+    await sleep(POLL_INTERVAL_MS);
   }
 }
 

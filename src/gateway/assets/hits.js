@@ -38,7 +38,7 @@ function createField([name, value], maxValueCount) {
 
 function createMetadata(metadata) {
   // The digests that `load` adds must not displace the user's fields.
-  const isDigest = ([name]) => /^document_(source|load|digest)$/.test(name);
+  const isDigest = ([name]) => /^document_(source|load|digest|content)$/.test(name);
   const entries = Object.entries(metadata).sort((first, second) => isDigest(first) - isDigest(second));
   const fields = createElement("span", {});
   const button = createElement("button", { className: "link all-metadata" });

@@ -1,29 +1,25 @@
 // The passages before and after a hit in its document.
-import { requestOptionalJson } from "./api.js";
+import { DocumentChangedError, getDocumentId, getIndex, PASSAGE_ID_PATTERN } from "./document_versions.js";
 import { createElement } from "./elements.js";
 import { createText } from "./passage_text.js";
 
-const PASSAGE_ID_PATTERN = /^(?<documentId>.+)#(?<index>0|[1-9]\d*)$/s;
 const PASSAGES_PER_CLICK = 3;
 const MAX_PAGE_PASSAGE_COUNT = 1000;
 
-const getIndex = (passage) => Number(passage.id.match(PASSAGE_ID_PATTERN).groups.index);
-
-export const getDocumentId = ({ id }) => id.match(PASSAGE_ID_PATTERN)?.groups.documentId ?? id;
+// Shows the error of a button's action on that button. If the document has changed, its next click repeats the search.
+export function showButtonError(button, error) {
+  const hasChanged = error instanceof DocumentChangedError;
+  Object.assign(button, { textContent: hasChanged ? "The document has changed. Search again" : "That failed. Try again", title: error.message });
+  if (hasChanged) {
+    button.onclick = () => dispatchEvent(new Event("repeat-search"));
+  }
+}
 
 // Returns up to limit passages from start on. A document may lack some, if they were deleted or are behind a wall.
-// Returns null if a page belongs to another version than the first one that documentDigests has recorded.
-async function fetchRange(documentId, start, limit, documentDigests) {
+async function fetchRange(documentId, start, limit, documentVersions) {
   const passages = [];
   while (start !== null && passages.length < limit) {
-    const pageLimit = Math.min(limit - passages.length, MAX_PAGE_PASSAGE_COUNT);
-    const page = await requestOptionalJson(`v1/document?id=${encodeURIComponent(documentId)}&start=${start}&limit=${pageLimit}`);
-    if (!documentDigests.has(documentId)) {
-      documentDigests.set(documentId, page?.digest);
-    }
-    if (!page || page.digest !== documentDigests.get(documentId)) {
-      return null;
-    }
+    const page = await documentVersions.readPage(documentId, start, Math.min(limit - passages.length, MAX_PAGE_PASSAGE_COUNT));
     passages.push(...page.passages);
     start = page.next_start;
   }
@@ -31,21 +27,13 @@ async function fetchRange(documentId, start, limit, documentDigests) {
 }
 
 // Returns extendRange(earlierCount, laterCount), which resolves to the new passages and whether an end is reached.
-// It reads those on display again, and resolves to null if they have changed, so that two versions never appear as one.
-function createRangeReader(hit, documentDigests) {
+function createRangeReader(hit, documentVersions) {
   let [start, shown, lastCall] = [getIndex(hit), [hit], Promise.resolve()];
   async function extendRange(earlierCount, laterCount) {
     const newStart = Math.max(0, start - earlierCount);
-    const range = await fetchRange(getDocumentId(hit), newStart, start - newStart + shown.length + laterCount, documentDigests);
-    if (range === null) {
-      return null;
-    }
-    const { passages, isEnd } = range;
+    const { passages, isEnd } = await fetchRange(getDocumentId(hit), newStart, start - newStart + shown.length + laterCount, documentVersions);
     const earlier = passages.filter((passage) => getIndex(passage) < start);
     const rest = passages.slice(earlier.length);
-    if (shown.some(({ id, text }, index) => rest[index]?.id !== id || rest[index].text !== text)) {
-      return null;
-    }
     const later = rest.slice(shown.length, shown.length + laterCount);
     [start, shown] = [newStart, [...earlier, ...shown, ...later]];
     return earlierCount > 0 ? { found: earlier, isLast: start === 0 } : { found: later, isLast: isEnd };
@@ -64,31 +52,27 @@ function createSide({ label, endLabel, fetchMore, insertPassages }) {
     }
     button.ariaDisabled = "true";
     try {
-      const extension = await fetchMore(count);
-      if (extension === null) {
-        button.textContent = "The document has changed. Search again";
-        return;
-      }
-      const { found, isLast } = extension;
+      const { found, isLast } = await fetchMore(count);
       insertPassages(passages, found);
       Object.assign(button, { ariaDisabled: String(isLast), textContent: isLast ? endLabel : label });
     } catch (error) {
-      Object.assign(button, { ariaDisabled: "false", textContent: "That failed. Try again", title: error.message });
+      button.ariaDisabled = "false";
+      showButtonError(button, error);
     }
   }
-  button.addEventListener("click", () => showMore(PASSAGES_PER_CLICK));
+  button.onclick = () => showMore(PASSAGES_PER_CLICK);
   return { passages, button, showMore };
 }
 
 // Returns the elements for above and below the hit's text, and the button that shows them. Returns null if the hit is
-// no part of a document. All hits of a search share documentDigests, a map by document ID.
-export function createNeighbors(hit, { isQueryWord, documentDigests }) {
+// no part of a document. documentVersions must have the hit.
+export function createNeighbors(hit, { isQueryWord, documentVersions }) {
   if (!PASSAGE_ID_PATTERN.test(hit.id)) {
     return null;
   }
   const createNeighbor = (passage) =>
     createElement("div", { className: "neighbor" }, createElement("small", {}, `#${getIndex(passage)}`), createText(passage.text, isQueryWord));
-  const extendRange = createRangeReader(hit, documentDigests);
+  const extendRange = createRangeReader(hit, documentVersions);
   const earlier = createSide({
     label: "Show earlier passages",
     endLabel: "Start of the document",

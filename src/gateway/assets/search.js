@@ -1,9 +1,9 @@
 // Runs the search of the current history entry, and shows its pages.
-import { parseExactJson, requestOptionalJson, requestText } from "./api.js";
+import { parseExactJson, requestText, retryRateLimited } from "./api.js";
+import { DocumentVersions } from "./document_versions.js";
 import { createElement, getElement } from "./elements.js";
 import { hideFieldValues } from "./field_values.js";
 import { createHitRow } from "./hits.js";
-import { getDocumentId } from "./neighbors.js";
 import { createWordMatcher } from "./passage_text.js";
 import { buildRequest, fillForm, quoteInput, readForm } from "./search_form.js";
 import { formatSearchLink, loadSearch, saveSearch } from "./search_history.js";
@@ -46,49 +46,42 @@ function renderAnswerStatus({ isPartial, exclusionReasons, shardCount, tookMs })
   renderStatus("full", sentences.join(" "));
 }
 
-// Throws if newHits could show a document in another version than the earlier hits do.
-async function checkDocumentsUnchanged(earlierHits, newHits) {
-  const documentIds = new Set(newHits.map(getDocumentId));
-  for (const { id, text } of earlierHits.filter((hit) => documentIds.has(getDocumentId(hit)))) {
-    if ((await requestOptionalJson(`v1/passage?id=${encodeURIComponent(id)}`))?.text !== text) {
-      throw new Error(`${id} has changed, so search again`);
-    }
-  }
-}
-
+// Returns the next page. A re-ranked answer is fetched again for each, because a new wall may hide some of its hits.
 async function fetchHits(search) {
   const k = search.request.rerank ? RERANKED_HIT_COUNT : PAGE_HIT_COUNT;
-  const answer = parseAnswer(await requestText("v1/search", { ...search.request, k, cursor: search.cursor }));
-  await checkDocumentsUnchanged(search.fetchedHits, answer.hits);
-  search.fetchedHits.push(...answer.hits);
-  search.pendingHits = answer.hits;
+  const answer = parseAnswer(await retryRateLimited(() => requestText("v1/search", { ...search.request, k, cursor: search.cursor })));
+  const newHits = search.request.rerank ? answer.hits.filter(({ id }) => !search.shownIds.has(id)) : answer.hits;
+  const hits = newHits.slice(0, PAGE_HIT_COUNT);
+  await search.documentVersions.addHits(hits);
+  hits.forEach(({ id }) => search.shownIds.add(id));
   search.cursor = answer.next_cursor;
-  search.isAtRerankLimit = search.request.rerank && answer.hits.length === k;
+  search.hasMoreHits = Boolean(search.cursor) || newHits.length > hits.length;
+  search.isAtRerankLimit = search.request.rerank && answer.hits.length === k && !search.hasMoreHits;
   search.shardCount = answer.shards.total;
   search.tookMs = answer.took_ms;
   // Later pages do not bring back what a partial page has left out.
   search.isPartial ||= answer.partial;
   answer.shards.excluded.forEach(({ shard, reason }) => search.exclusionReasons.set(shard, search.exclusionReasons.get(shard) ?? reason));
+  return hits;
 }
 
 const isFormEdited = () => currentSearch !== null && String(readForm()) !== currentSearch.formState;
 
 // Further pages belong to the search on display, so they are offered only while the form shows that search.
 function renderMoreButton() {
-  getElement("more-hits").hidden = isFormEdited() || !(currentSearch?.cursor || currentSearch?.pendingHits.length > 0);
+  getElement("more-hits").hidden = isFormEdited() || !currentSearch?.hasMoreHits;
 }
 
-function renderNotes({ request, fieldNames, pendingHits, isAtRerankLimit }) {
+function renderNotes({ request, fieldNames, isAtRerankLimit }) {
   const notes = request.match ? [`Only passages that match: ${request.match}`] : [];
   if (typeof request.collapse === "string" && getElement("hits").hasChildNodes() && !fieldNames.has(request.collapse.normalize())) {
     notes.push(`No hit has the field “${request.collapse}”, so every passage is listed.`);
   }
   getElement("search-notes").textContent = notes.join(" ");
-  getElement("rerank-limit").hidden = !isAtRerankLimit || pendingHits.length > 0;
+  getElement("rerank-limit").hidden = !isAtRerankLimit;
 }
 
-function renderPage(search) {
-  const hits = search.pendingHits.splice(0, PAGE_HIT_COUNT);
+function renderPage(search, hits) {
   const rows = hits.map((hit) => createHitRow(hit, search));
   const isFirstPage = !getElement("hits").hasChildNodes();
   getElement("hits").append(...rows);
@@ -114,17 +107,14 @@ async function showNextPage() {
   if (search.isFetching) {
     return;
   }
-  let error;
-  if (search.pendingHits.length === 0) {
-    renderStatus("muted", "Searching…");
-    search.isFetching = true;
-    error = await fetchHits(search).catch((reason) => reason);
-    search.isFetching = false;
-  }
+  renderStatus("muted", "Searching…");
+  search.isFetching = true;
+  const { hits, error } = await fetchHits(search).then((hits) => ({ hits }), (error) => ({ error }));
+  search.isFetching = false;
   if (search === currentSearch && error) {
     renderStatus("error", `The search failed: ${error.status === 409 ? "the model has changed, so search again" : error.message}.`);
   } else if (search === currentSearch) {
-    renderPage(search);
+    renderPage(search, hits);
   }
 }
 
@@ -156,11 +146,10 @@ function runSearch(parameters) {
     request,
     isQueryWord,
     formState: String(readForm()),
-    fetchedHits: [],
-    pendingHits: [],
+    shownIds: new Set(),
     exclusionReasons: new Map(),
     fieldNames: new Set(),
-    documentDigests: new Map(),
+    documentVersions: new DocumentVersions(),
   };
   Object.assign(getElement("search-link"), { hidden: false, href: formatSearchLink() });
   showNextPage();
@@ -193,5 +182,5 @@ form.addEventListener("filter-removed", () => {
 getElement("more-hits").addEventListener("click", showNextPage);
 // The link is for copying. Following it would put the search in the browser's saved history.
 getElement("search-link").addEventListener("click", (event) => event.preventDefault());
-addEventListener("popstate", runSavedSearch);
+["popstate", "repeat-search"].forEach((type) => addEventListener(type, runSavedSearch));
 runSavedSearch();

@@ -5,7 +5,9 @@ const STATES = ["verified", "indexing", "unverified", "recovering", "drifted", "
 const MAX_NUMBERED_SHARD_COUNT = 100;
 
 const grid = getElement("shard-grid");
+// The ID. After a split, it is not the index of the shard's cell.
 let selectedShard = null;
+let lastState = null;
 
 // Violet to magenta, which no state uses.
 function getSpaceColor(space) {
@@ -31,26 +33,29 @@ function describeShard({ shard, isSearchable, blockedReason, replicas }) {
   return `Shard ${shard}: ${descriptions.join(", ") || "not placed yet"}.${problems}`;
 }
 
+const findSelectedIndex = () => Math.max(0, lastState.shards.findIndex(({ shard }) => shard === selectedShard));
+
 // The grid is one stop in the tab order: only the selected cell, or else the first, has tabIndex 0.
 function selectShard(shard) {
+  const selectedIndex = lastState.shards.findIndex((each) => each.shard === shard);
+  if (selectedShard !== null || selectedIndex >= 0) {
+    getElement("shard-details").textContent = grid.children[selectedIndex]?.title ?? `Shard ${shard} has been split.`;
+  }
   selectedShard = shard;
   [...grid.children].forEach((cell, index) => {
-    cell.ariaPressed = String(index === shard);
-    cell.tabIndex = index === (shard ?? 0) ? 0 : -1;
+    cell.ariaPressed = String(index === selectedIndex);
+    cell.tabIndex = index === Math.max(0, selectedIndex) ? 0 : -1;
   });
-  if (grid.children[shard]) {
-    getElement("shard-details").textContent = grid.children[shard].title;
-  }
 }
 
 function handleGridKey(event) {
   const columnCount = getComputedStyle(grid).gridTemplateColumns.split(" ").length;
   const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount }[event.key];
-  const shard = (selectedShard ?? 0) + step;
-  if (grid.children[shard]) {
+  const index = findSelectedIndex() + step;
+  if (grid.children[index]) {
     event.preventDefault();
-    selectShard(shard);
-    grid.children[shard].focus();
+    selectShard(lastState.shards[index].shard);
+    grid.children[index].focus();
   }
 }
 
@@ -70,6 +75,7 @@ function createShardCell(shard) {
 }
 
 function renderGrid(state) {
+  lastState = state;
   const shards = state.shards.map(({ shard, searchable, blocked_reason: blockedReason, replicas }) => ({
     shard,
     isSearchable: searchable !== false,
@@ -86,7 +92,7 @@ function renderGrid(state) {
   if (renderList("shard-grid", shards, createShardCell)) {
     selectShard(selectedShard);
     if (hasFocus) {
-      grid.children[selectedShard ?? 0]?.focus({ preventScroll: true });
+      grid.children[findSelectedIndex()]?.focus({ preventScroll: true });
     }
   }
 
@@ -124,6 +130,14 @@ export function renderShards(state) {
   );
   getElement("repair-section").hidden = repairs.length === 0;
   renderList("repairs", repairs, createRepairRow);
+}
+
+// Without a current state, no replica is known to be verified.
+export function renderUnknownShards() {
+  if (lastState) {
+    const clearStates = (shard) => ({ ...shard, replicas: shard.replicas.map((replica) => ({ ...replica, state: "unknown" })) });
+    renderGrid({ ...lastState, shards: lastState.shards.map(clearStates) });
+  }
 }
 
 grid.addEventListener("keydown", handleGridKey);

@@ -1,0 +1,30 @@
+# Bug 705: the pages showed two versions of a contract
+
+## Found by
+
+An independent tester (a model).
+
+## How it showed
+
+After an amendment, a context, a later page or "More in this contract" showed new text beside old text or metadata. "More like this" ranked by another clause, an export
+had other rows than the page, and re-ranked pages showed passages behind a new wall.
+
+## Cause
+
+A document's digest was taken at the first click, and only contexts compared it. "More like this" fetched a passage by its position. Re-ranked hits were cached.
+
+## Fix
+
+Before a page shows hits, it reads each from its document, which gives the digest of that version. Every later read of the document must have it. If the first read fails, as under
+a rate limit, the document's next use confirms the hits instead: the page then shows one version, which may be a later one with the same hits. A digest in each hit would
+save the reads, but changes the search protocol.
+
+"More like this" keeps the text in memory and its hash in the link. An export compares its rows with those on display. Each re-ranked page searches again.
+
+## Cost
+
+One read of a document for each hit, which counts toward a key's `max_rate` and appears in the audit log. It was not timed.
+
+## Tests
+
+`tests/dashboard/test_changes_under_pages.py`.
