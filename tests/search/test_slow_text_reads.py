@@ -10,6 +10,7 @@ from support.preload import preload_library
 from support.waiting import wait_until
 
 PACK_PASSAGE_COUNT = 8192
+SLOW_READ_S = 0.6  # As in slow_packs.c.
 
 
 def test_a_slow_read_does_not_delay_the_other_searches_of_its_batch(start_cluster, monkeypatch, tmp_path):
@@ -33,7 +34,13 @@ def test_a_slow_read_does_not_delay_the_other_searches_of_its_batch(start_cluste
         assert [hit["text"] for hit in answer["hits"]] == [f"Rent of unit {unit} is due."]
         return time.monotonic()
 
+    def is_read_from_pack():
+        start_time = time.monotonic()
+        return search_unit(3) - start_time >= SLOW_READ_S
+
     (tmp_path / "slow").touch()
+    # The node uses the pack only after it has synced and opened the file.
+    wait_until(is_read_from_pack, "the node reads from the pack")
     with ThreadPoolExecutor(3) as pool:
         first_search = pool.submit(search_unit, 4)
         time.sleep(0.05)  # Its batch has left, so the next two wait for the same one.

@@ -7,9 +7,10 @@ import json
 
 import pytest
 from support.client import Client, encode_json_lines
-from support.etcd import encode_varint
+from support.etcd import encode_varint, run_etcdctl
 from support.keys import connect, create_admin_key
 from support.secured import create_member_context
+from support.text_packs import parse_fields
 from support.waiting import wait_until
 
 # Each part parses, and their combination exceeds the depth of 32.
@@ -39,6 +40,12 @@ def encode_record(fields):
     )
 
 
+def read_from_etcd(cluster, key):
+    return base64.b64decode(
+        json.loads(run_etcdctl(cluster, "get", key, "--write-out=json"))["kvs"][0]["value"]
+    )
+
+
 def store_in_etcd(cluster, entries):
     url = f"https://{cluster.get_process('etcd-0')['address']}"
     with contextlib.closing(Client(url, 30, ssl_context=create_member_context(cluster))) as client:
@@ -60,10 +67,16 @@ def test_stored_key_that_does_not_parse_is_disabled_and_named(cluster, admin):
         "truncated": {6: b'{"client":', 15: 2},
         "types": {5: ALLOW.encode(), 15: 5, 20: b"[]"},
     }
-    revision = 2**52
+    # A key of an earlier generation than the admin's would be revoked.
+    shared_fields = {
+        1: 3,
+        3: 1,
+        8: 2**52,
+        90: parse_fields(read_from_etcd(cluster, "/driftless/keys/root"))[90],
+    }
     entries = {
         f"/driftless/keys/{name}": encode_record(
-            {1: 3, 2: name.encode(), 3: 1, 4: hashlib.sha256(name.encode()).digest(), 8: revision} | wall
+            shared_fields | {2: name.encode(), 4: hashlib.sha256(name.encode()).digest()} | wall
         )
         for name, wall in walls.items()
     }
