@@ -14,7 +14,8 @@ The failed call was recorded as abandoned, and its cancellation raised the same 
 
 ## Fix
 
-A request validates its headers when it is constructed, and raises `TypeError` or `ValueError` with the header's name and value.
+A request validates its headers when it is constructed, and raises `TypeError` or `ValueError` with the header's name and value. The first version
+also refused keys that are not ASCII, which 0.3.0 sends. An independent tester (a model) found that.
 
 ## Cost
 

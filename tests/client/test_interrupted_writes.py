@@ -86,7 +86,7 @@ def test_exception_of_a_signal_handler_abandons_the_write(
     assert list_cancellations(requests) == [requests[0].idempotency_key]
 
 
-@pytest.mark.parametrize("key", [uuid.UUID(int=1), "line\nbreak", "\u20ac"], ids=repr)
+@pytest.mark.parametrize("key", [uuid.UUID(int=1), "line\nbreak", "\ud800"], ids=repr)
 def test_invalid_key_is_refused_and_blocks_no_later_write(monkeypatch, key):
     requests = []
 
@@ -98,5 +98,5 @@ def test_invalid_key_is_refused_and_blocks_no_later_write(monkeypatch, key):
     with Client(URL) as client:
         with pytest.raises((TypeError, ValueError), match="Idempotency-Key"):
             client.delete_passage("a", idempotency_key=key)
-        client.put_passage("a", "Later.")
+        client.put_passage("a", "Later.", idempotency_key="M\u00fcller \u20ac")
     assert [request.method for request in requests] == ["PUT"]

@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 import socket
 import ssl
 import struct
@@ -17,6 +18,7 @@ from driftless.json_codec import decode_json
 from driftless.models import JsonObject
 
 CONNECT_TIMEOUT_S = 3.0
+INVALID_HEADER_CHARACTER = re.compile(r"[\x00-\x08\x0a-\x1f\x7f\ud800-\udfff]")
 # A gateway that fails at once has no open requests, so it ranks last for this long.
 AVOIDANCE_S = 5.0
 # A gateway's mean latency gives each search this weight, and halves in this time without one.
@@ -59,8 +61,10 @@ class Request:
         for name, value in {**self.headers, "Idempotency-Key": self.idempotency_key or ""}.items():
             if not isinstance(value, str):
                 raise TypeError(f"the header {name} must be a str, got {value!r}")
-            if not value.isascii() or not value.isprintable():
-                raise ValueError(f"the header {name} must be printable ASCII, got {value!r}")
+            if INVALID_HEADER_CHARACTER.search(value):
+                raise ValueError(
+                    f"the header {name} must have no control character or surrogate, got {value!r}"
+                )
 
 
 @dataclass(frozen=True)
