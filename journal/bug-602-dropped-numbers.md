@@ -20,7 +20,9 @@ position unless it is bare. Counting alone is not enough: `Order 7001` and `Orde
 
 ## Cost
 
-The mark of a PDF's endnote, or of a note that was typed by hand in Word or HTML, now stays in its sentence and interrupts a phrase. An excerpt whose pages are
+At first, the marks of a PDF's endnotes and of typed notes stayed in their sentences, and a tester found that 30 of 30 such paragraphs no longer matched as
+phrases. They now move into the last margin, unless they may be a part of a quantity: after a number, a single letter, a unit or a formula, or before a slash.
+Those still interrupt a phrase. An excerpt whose pages are
 numbered from 83 stores its footer for each page. Of 89 public PDFs, mostly pdfplumber's test files, none lost a word and 7 gained words (with bug 920's fix).
 Reading them took 93.0 s before and 94.9 s after, in one run on a busy machine.
 

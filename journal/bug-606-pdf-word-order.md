@@ -16,7 +16,7 @@ No step returned late words to their row.
 ## Fix
 
 A row ends where the drawing returns to its start on a lower line. Words that mostly overlap stay apart. Single letters with two sizes of gap are expanded text.
-A number to the right of a Latin word belongs to it. That order is ambiguous, and this is the reading of `pdftotext`. A late word that starts in a gap of an
+A rule that gave a number to the Latin word on its left was undone (bug 936). A late word that starts in a gap of an
 earlier row, near its left side, moves there.
 
 Still open: a value at the start or end of a line, which positions do not tell from the next column, and a line with a single expanded word.

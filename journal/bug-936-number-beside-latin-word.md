@@ -14,11 +14,11 @@ The fix of bug 606 appended a number to any Latin words to its left. Both orders
 
 ## Fix
 
-Only several Latin words take the number, as in `Halcyon Fund 2020`.
+That part of the fix is undone. A first version let only several Latin words take the number, which still reversed `100 US dollars`.
 
 ## Cost
 
-`Windows 10` is reversed, as in 0.3.0, and so is `100 US dollars`.
+`Windows 10` and `Halcyon Fund 2020` are reversed, as in 0.3.0.
 
 ## Tests
 

@@ -14,11 +14,12 @@ The fix of bug 608 used glibc's wider charsets, which are no supersets.
 
 ## Fix
 
-A body that the extension cannot decode is decoded in its named charset. Shift JIS keeps its yen sign.
+A body that the extension cannot decode is decoded in its named charset. Shift JIS keeps its yen sign. The encoded words of header fields are decoded by
+the same function, after adjacent ones are joined.
 
 ## Cost
 
-Header fields still use only the extension.
+Not measured.
 
 ## Tests
 

@@ -28,6 +28,27 @@ bool starts_with_closing_punctuation(std::string_view text) {
          (starts_with_any(text, {".", ","}) && (text.size() == 1 || !absl::ascii_isdigit(text[1])));
 }
 
+// Whether the raised number after text may be an exponent, a numerator or the cents of an amount.
+bool is_part_of_quantity(std::string_view text, std::string_view number) {
+  constexpr size_t kMaxContextBytes = 64;
+  text.remove_prefix(text.size() - std::min(text.size(), kMaxContextBytes));
+  if (ends_with_any(text, {")", "]"})) {
+    const size_t begin = text.find_last_of("([");
+    return begin != std::string_view::npos && (text.find_first_of("+-*/=", begin) != std::string_view::npos ||
+                                               text.find("−", begin) != std::string_view::npos);
+  }
+  if (ends_with_any(text, {".", ","})) {
+    return number.size() == 2 && text.size() > 1 && absl::ascii_isdigit(text[text.size() - 2]);
+  }
+  const auto is_letter = [](char byte) { return absl::ascii_isalpha(byte) || (byte & 0x80) != 0; };
+  const std::string_view word(std::find_if_not(text.rbegin(), text.rend(), is_letter).base(), text.end());
+  const Words units{"µm",   "inch",  "inches", "foot",  "feet",   "yard",   "yards",
+                    "mile", "miles", "meter",  "metre", "meters", "metres", "sec"};
+  const bool may_be_unit = word.size() == 2 || std::ranges::count(units, word) != 0;
+  return absl::ascii_isdigit(text.back()) || word.size() == 1 ||
+         (may_be_unit && (number == "2" || number == "3"));
+}
+
 }  // namespace
 
 bool is_note_mark(std::string_view text) {
@@ -94,6 +115,12 @@ void TextBuilder::append_superscript(std::string_view text) {
   }
   if (follows_text && is_note_mark(word) && !ends_with_base(result_.text)) {
     record_added_text(word);
+    if (!is_part_of_quantity(result_.text, word)) {
+      end_note_mark("");
+      pending_mark_ = word;
+      request_separator(word.size() == text.size() ? Separator::kWordEnd : Separator::kSpace);
+      return;
+    }
   }
   const bool is_punctuation = word.size() == 1 && measure_punctuation(word, 0) != 0;
   request_separator(is_punctuation ? Separator::kNone : Separator::kWordEnd);
@@ -123,9 +150,25 @@ void TextBuilder::end_struck_text() {
   if (trim_white_space(text).size() != text.size()) {
     request_separator(Separator::kSpace);
   }
+  if (text == "/") {
+    end_word();
+  }
   TextBuilder note;
   note.append_text(text);
   add_note(std::move(note).flatten_text());
+}
+
+void TextBuilder::end_note_mark(std::string_view next_text) {
+  if (pending_mark_.empty()) {
+    return;
+  }
+  if (pending_separator_ <= Separator::kSpace && starts_with_any(next_text, {"/", "⁄"})) {
+    result_.text += " " + pending_mark_;  // It is a numerator.
+    pending_separator_ = Separator::kNone;
+  } else if (!is_too_large()) {
+    note_marks_.append(note_marks_.empty() ? "" : std::string(kPhraseBarrier) + " ").append(pending_mark_);
+  }
+  pending_mark_.clear();
 }
 
 void TextBuilder::end_word() {
@@ -198,11 +241,13 @@ void TextBuilder::record_added_text(std::string_view text) {
 }
 
 bool TextBuilder::is_too_large() const {
-  return result_.text.size() + note_bytes_ + struck_text_.size() > kMaxDocumentBytes;
+  return result_.text.size() + note_bytes_ + struck_text_.size() + note_marks_.size() > kMaxDocumentBytes;
 }
 
 Result<StructuredText> TextBuilder::finish_text() && {
   end_struck_text();
+  end_note_mark("");
+  add_margin(std::exchange(note_marks_, {}));
   if (is_too_large()) {
     return make_error(ErrorCode::kTooLarge, "the text exceeds the limit of {} bytes ({} MiB)",
                       kMaxDocumentBytes, kMaxDocumentBytes >> 20);
@@ -212,6 +257,8 @@ Result<StructuredText> TextBuilder::finish_text() && {
 
 std::string TextBuilder::flatten_text() && {
   end_struck_text();
+  end_note_mark("");
+  add_note(std::exchange(note_marks_, {}));
   for (const StructuredText::Note& note : result_.notes) {
     append_barrier();
     result_.text += (result_.text.empty() ? "" : "\n\n") + note.text;
@@ -232,6 +279,7 @@ void TextBuilder::append_barrier() {
 
 void TextBuilder::apply_pending_events(std::string_view next_text) {
   end_struck_text();
+  end_note_mark(next_text);
   static constexpr std::array<std::string_view, 7> kSeparatorTexts{"", " ", " ", "\n", "\n\n", "\t", "\n\n"};
   if (pending_separator_ != Separator::kNone && !result_.text.empty() &&
       (pending_separator_ != Separator::kWordEnd || !starts_with_closing_punctuation(next_text))) {

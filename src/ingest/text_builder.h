@@ -22,7 +22,8 @@ class TextBuilder {
  public:
   // Each run of white space and control characters becomes one space. Drops invalid bytes and soft hyphens.
   void append_text(std::string_view text);
-  // Joins an ordinal's suffix to its number, and makes anything else its own word.
+  // Joins an ordinal's suffix to its number, moves the mark of a note into the last margin, and makes
+  // anything else its own word.
   void append_superscript(std::string_view text);
   // Joins text to the word before it, unless that would lengthen a number.
   void append_subscript(std::string_view text);
@@ -64,12 +65,15 @@ class TextBuilder {
   void append_barrier();
   void apply_pending_events(std::string_view next_text);
   void end_struck_text();
+  void end_note_mark(std::string_view next_text);
   uint32_t get_offset() const { return static_cast<uint32_t>(result_.text.size()); }
 
   StructuredText result_;
   absl::flat_hash_set<std::string> margin_texts_;
   size_t note_bytes_ = 0;
   std::string struck_text_;
+  std::string pending_mark_;  // Until the next text shows whether it is a numerator.
+  std::string note_marks_;
   Separator pending_separator_ = Separator::kNone;
   std::optional<ParagraphStyle> pending_style_;
   uint32_t pending_page_ = 0;

@@ -67,6 +67,28 @@ def test_charset_includes_its_windows_extension(load_file, path, label, encoding
         (HTML, "<p>may <span style='text-line-through:none'>not</span> go</p>", "may not go"),
         (HTML, "<p>may <span style='TEXT-DECORATION: line-through'>not</span> go</p>", "may go\n\nnot"),
         (HTML, "<p title='a<!b'>pay<script>a<!b</script><![endif]> now</p>", "pay now"),
+        (
+            HTML,
+            "<p>The rent<sup>1</sup>, if due,<sup>2</sup> is <b>paid</b><sup>*</sup></p>",
+            "The rent, if due, is paid\n\n1 2 *",
+        ),
+        (
+            HTML,
+            "<p>Rent (as defined)<sup>3</sup> of it<sup>4</sup> is</p>",
+            "Rent (as defined) of it is\n\n3 4",
+        ),
+        (
+            HTML,
+            "<p>Holders of <sup>2</sup>/<sub>3</sub> and <sup>11</sup>/12</p>",
+            "Holders of 2/3 and 11/12",
+        ),
+        (
+            HTML,
+            "<p>(1 + rate)<sup>5</sup> x<sup>4</sup> feet<sup>2</sup> $9.<sup>95</sup></p>",
+            "(1 + rate) 5 x 4 feet 2 $9. 95",
+        ),
+        (HTML, "<ol><li>pay<li></ol><p>Then go.</p>", "1. pay\n\nThen go."),
+        (HTML, "<p>buyer<s>/</s>seller</p>", "buyer seller\n\n/"),
         (FLOWED, "> We indem \n> nify \nYou do  \n so.", "> We indemnify\nYou do so."),
     ],
 )
@@ -132,3 +154,20 @@ def test_white_space_after_base64_padding_ends_no_text(load_file, path):
     headers = "Subject: =?utf-8?B?UGE=?=\n  =?utf-8?B?eQ==?=\nContent-Transfer-Encoding: base64\n"
     path.write_bytes(make_part("text/plain", b"Z28= \r\nIG5vdw==", headers))
     assert "\n\n".join(load_file(path).texts) == "Subject: Pay\n\ngo now"
+
+
+@pytest.mark.parametrize(
+    ("subject", "expected_subject"),
+    [
+        ("=?gb2312?Q?=80100_due?=", "€100 due"),
+        ("=?EUC-KR?B?oug?= 1", "㉾ 1"),
+        ("Re: =?Shift_JIS?q?=5C100?=", "Re: ¥100"),
+        ("=?gbk?Q?=BC?=\n =?GBK?Q?=DB=80?=", "价€"),
+        ("=?utf-8?B?ww==?= =?utf-8?B?qQ==?=  =?iso-8859-1*fr?Q?t=E9?= =? x", "été =? x"),
+        ("=?us-ascii?B?UGE=?= =?utf-8?B?eQ==?= =?x-unknown?Q?_now?=", "Pay now"),
+        ("=?iso-2022-jp?B?GyRCN0AbKEI=?= =?iso-2022-jp?B?GyRCTHMbKEI=?=", "契約"),
+    ],
+)
+def test_encoded_words_are_decoded_like_a_body(load_file, path, subject, expected_subject):
+    path.write_bytes(f"Subject: {subject}\n".encode() + BODY)
+    assert "\n\n".join(load_file(path).texts) == f"Subject: {expected_subject}\n\nWe accept."

@@ -35,6 +35,7 @@ def make_body(topic, y=650):
     [
         (750, ["Order 44710", "Order 58823", "Order 61207"]),
         (750, ["Order 7001", "Order 7002", "Order 7003"]),
+        (750, ["Lease of Unit 1", "Lease of Unit 2", "Lease of Unit 3"]),
         (700, ["Order 7001", "Order 7002", "Order 7003"]),
         (60, ["Total $4,100 page 1", "Total $9,750 page 2", "Total $2,300 page 3"]),
         (60, ["450", "120", "730"]),
@@ -140,9 +141,30 @@ def test_single_stamped_page_is_a_scan(load_refused_file, tmp_path):
 def test_file_whose_pages_are_a_placeholder_is_refused(
     load_refused_file, tmp_path, entries, expected_cause, is_compressed
 ):
-    write_pdf(path := tmp_path / "cover.pdf", [make_body("timber")])
+    write_pdf(
+        path := tmp_path / "cover.pdf", [make_page(["Please wait, or upgrade to the latest Adobe Reader."])]
+    )
     content = b"<<" + entries + b">>"
     if is_compressed:
-        content = b"<</Type/ObjStm/Filter/FlateDecode>>stream\n" + zlib.compress(content) + b"\nendstream"
+        stream = zlib.compress(b"98 0 " + content)
+        dictionary = b"<</Type/ObjStm/N 1/First 5/Filter/FlateDecode/Length %d>>" % len(stream)
+        content = dictionary + b"stream\n" + stream + b"\nendstream"
     path.write_bytes(path.read_bytes().replace(b"xref\n0", b"99 0 obj\n" + content + b"\nendobj\nxref\n0"))
     assert expected_cause in load_refused_file(path)
+
+
+def test_dynamic_form_with_stored_pages_is_read(cluster, read_document, tmp_path):
+    write_pdf(path := tmp_path / "form.pdf", [make_body("timber")])
+    path.write_text(path.read_text().replace("/Type/Catalog", "/Type/Catalog/NeedsRendering true"))
+    assert "only its stored pages" in cluster.run_command("load", "--documents", path).stderr
+    assert read_document(path).has_phrase("deliver the timber")
+
+
+@pytest.mark.parametrize("row", ["A B C   D E F", "A B C D E   F G H I J", "Y N N Y  N Y", "M T W T F  S S"])
+def test_groups_of_single_letters_stay_apart(load_pages, row):
+    assert load_pages([[(72, 700, row)]]).texts == [" ".join(row.split())]
+
+
+def test_mark_of_an_endnote_moves_into_the_margins(load_pages):
+    page = [(72, 700, "It ends on the day"), (158.7, 704, "17", 8), (170, 700, "after a change of control.")]
+    assert load_pages([page]).texts == ["It ends on the day after a change of control.", "17"]

@@ -55,6 +55,9 @@ EXPECTED_TEXTS = {
     make_field('SYMBOL 163 \\f "Symbol"') + '<w:r><w:sym w:font="Symbol" w:char="F025"/></w:r>': "≤%",
     make_run("66") + make_field("EQ \\f(2,3)") + make_run("%"): "66 2/3%",
     make_field("AUTONUMLGL") + make_field("AUTONUMLGL \\e"): "1. 2",
+    make_field('QUOTE "not"', result="<w:del><w:r><w:delText>not</w:delText></w:r></w:del>")
+    + make_run("go"): "go",
+    make_field("REF a", result=make_field("AUTONUM")) + make_run("see"): "see",
     make_field('XE "Index"') + make_field("REF a", result=make_run("4.2")): "4.2",
     make_mark("begin") + make_code("XE a") + f"<w:del>{make_mark('end')}</w:del>" + make_run("not"): "not",
     make_run("66") + make_equation(HALF) + make_run("%"): "66 1/2%",

@@ -1,7 +1,7 @@
 """Text that the PDF reader loses or reorders."""
 
 import pytest
-from support.pdf import make_page, write_pdf
+from support.pdf import write_pdf
 
 pytestmark = pytest.mark.xdist_group("reader_bugs")
 
@@ -40,39 +40,29 @@ def test_pdf_with_a_page_without_text_fails_its_load(shared_cluster, tmp_path):
     assert shared_cluster.run_command("load", "--documents", path, check=False).returncode == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 941: a heading's number counts as a page number"
-)
-def test_pdf_headings_that_are_numbered_like_their_pages_are_stored(shared_cluster, tmp_path):
-    """mark_page_numbers takes any number of an edge row that counts the pages for the page's own."""
-    pages = [
-        [
-            (72, 750, f"Lease of Unit {number}"),
-            *make_page([f"The tenant stores {goods}.", f"All {goods} is insured."]),
-        ]
-        for number, goods in enumerate(["timber", "gravel", "cement", "steel"], 1)
-    ]
-    write_pdf(path := tmp_path / "units.pdf", pages)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 936: a number precedes its Latin name")
+def test_pdf_number_stays_at_the_end_of_a_latin_name_in_hebrew(shared_cluster, tmp_path):
+    """In right-to-left text, "Fund 2020" and "2020 Fund" are drawn alike.
+
+    reorder_opposite_runs reads the number first, which is right for "100 USD" and for "clause 12 Acme".
+    """
+    write_pdf(path := tmp_path / "hebrew.pdf", [[(72, 700, "àá áà àà Halcyon Fund 2020 áá àá")]])
+    font = (
+        f"/Encoding<</Differences[224/afii57664/afii57665]>>/FirstChar 32/LastChar 225/Widths[{'500 ' * 194}]"
+    )
+    path.write_text(path.read_text().replace("/Encoding/WinAnsiEncoding", font))
     load_file(shared_cluster, path)
-    assert has_phrase(shared_cluster, path, "Lease of Unit 3")
+    if not has_phrase(shared_cluster, path, "בא בב"):
+        pytest.fail("the Hebrew words are not in reading order")
+    assert has_phrase(shared_cluster, path, "Halcyon Fund 2020")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 944: groups of letters count as expanded words"
-)
-def test_pdf_groups_of_single_letters_stay_apart(shared_cluster, tmp_path):
-    """measure_letter_gap takes a row of single letters with two widths of gaps for expanded text."""
-    write_pdf(
-        path := tmp_path / "classes.pdf", [make_page(["The share classes are these.", "A B C   D E F"])]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 602: a mark after a number interrupts")
+def test_mark_of_a_typed_note_after_a_number_interrupts_no_phrase(shared_cluster, tmp_path):
+    """is_part_of_quantity cannot tell such a mark from an exponent or from cents, so it stays in place."""
+    path = tmp_path / "note.eml"
+    path.write_text(
+        "Subject: Term\nContent-Type: text/html\n\n<p>It ends in 2030<sup>4</sup> at the latest.</p>"
     )
     load_file(shared_cluster, path)
-    assert has_phrase(shared_cluster, path, "A B C")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 944: a rendered XFA form is refused")
-def test_pdf_form_with_rendered_pages_is_read(shared_cluster, tmp_path):
-    """convert_to_word_boxes refuses a file by its catalog's NeedsRendering, whatever its pages have."""
-    write_pdf(path := tmp_path / "rendered.pdf", [make_page(["The tenant may not sublet the premises."])])
-    path.write_text(path.read_text().replace("/Type/Catalog", "/Type/Catalog/NeedsRendering true"))
-    load_file(shared_cluster, path)
-    assert has_phrase(shared_cluster, path, "may not sublet")
+    assert has_phrase(shared_cluster, path, "in 2030 at the latest")

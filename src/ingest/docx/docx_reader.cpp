@@ -172,6 +172,7 @@ class StoryReader {
     bool is_visible = false;
     bool is_in_result = false;
     bool hides_result = false;
+    bool is_reference = false;
     size_t earlier_text_count = 0;
   };
 
@@ -448,6 +449,7 @@ class StoryReader {
       field.hides_result = (!is_body_ && is_page_field(field.instruction)) ||
                            (get_field_name(field.instruction) == "NOTEREF" &&
                             field.instruction.find("\\f") != std::string::npos);
+      field.is_reference = get_field_name(field.instruction) == "REF";
       hiding_field_count_ += field.hides_result ? 1 : 0;
       field.earlier_text_count = text_count_;
     }
@@ -464,6 +466,12 @@ class StoryReader {
     if (!field.is_visible || field.hides_result || text_count_ != field.earlier_text_count) {
       return;
     }
+    const std::string name = get_field_name(field.instruction);
+    // A tracked change may have deleted the result. A cross-reference has a copy of its target's number.
+    if ((name == "QUOTE" && has_stored_result) ||
+        (name.starts_with("AUTONUM") && !fields_.empty() && fields_.back().is_reference)) {
+      return;
+    }
     const std::optional<std::string> text = evaluator_.compute_text(
         field.instruction, field.form_data, paragraph_properties_.outline_level.value_or(kBodyOutlineLevel));
     if (!text && !has_stored_result && code_field_indexes_.empty()) {
@@ -471,7 +479,6 @@ class StoryReader {
           fmt::format("the file has no text for a field of the type {}",
                       make_printable(abbreviate_text(get_field_name(field.instruction), 40))));
     }
-    const std::string name = get_field_name(field.instruction);
     if (name == "EQ" || name.starts_with("AUTONUM")) {
       append_separate_word(trim_white_space(text.value_or("")));
     } else {

@@ -2,11 +2,15 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <fmt/format.h>
 #include <gmime/gmime.h>
 
 #include <algorithm>
 #include <array>
 #include <memory>
+
+#include "common/text.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {
@@ -50,6 +54,85 @@ std::optional<std::string> convert_to_utf8(std::string_view bytes, const char* c
   return text ? std::optional(std::string(text.get(), size)) : std::nullopt;
 }
 
+// "=?label?encoding?payload?=" of RFC 2047.
+struct EncodedWord {
+  std::string label;  // In lowercase, without a language.
+  bool is_base64 = false;
+  std::string payload;
+};
+
+// Leaves text unchanged unless it starts with an encoded word.
+std::optional<EncodedWord> consume_encoded_word(std::string_view& text) {
+  constexpr size_t kMaxLabelBytes = 40;
+  const size_t label_end =
+      text.starts_with("=?") ? text.substr(0, kMaxLabelBytes + 2).find('?', 2) : std::string_view::npos;
+  if (label_end == std::string_view::npos || label_end == 2 ||
+      !starts_with_any(text.substr(label_end), {"?B?", "?b?", "?Q?", "?q?"})) {
+    return std::nullopt;
+  }
+  const size_t payload_begin = label_end + 3;
+  const size_t payload_end = text.find('?', payload_begin);
+  if (payload_end == std::string_view::npos || !text.substr(payload_end).starts_with("?=")) {
+    return std::nullopt;
+  }
+  const std::string_view label = text.substr(2, label_end - 2);
+  EncodedWord word{absl::AsciiStrToLower(std::string(label.substr(0, label.find('*')))),
+                   absl::ascii_tolower(text[label_end + 1]) == 'b',
+                   std::string(text.substr(payload_begin, payload_end - payload_begin))};
+  text.remove_prefix(payload_end + 2);
+  return word;
+}
+
+// Joins the adjacent words of one label and encoding, because a character may span two of them.
+std::optional<EncodedWord> consume_adjacent_words(std::string_view& text) {
+  std::optional<EncodedWord> word = consume_encoded_word(text);
+  while (word) {
+    std::string_view rest = text.substr(std::min(text.find_first_not_of(" \t"), text.size()));
+    const std::optional<EncodedWord> next = consume_encoded_word(rest);
+    if (!next || next->label != word->label || next->is_base64 != word->is_base64) {
+      break;
+    }
+    word->payload += next->payload;
+    text = rest;
+  }
+  return word;
+}
+
+std::string decode_payload(const EncodedWord& word) {
+  if (word.is_base64) {
+    std::string bytes = word.payload + "==";  // The payload may lack its padding.
+    gsize size = 0;
+    g_base64_decode_inplace(bytes.data(), &size);
+    return bytes.substr(0, size);
+  }
+  std::string bytes;
+  const std::string& payload = word.payload;
+  for (size_t index = 0; index < payload.size(); ++index) {
+    if (payload[index] == '=' && index + 2 < payload.size() && absl::ascii_isxdigit(payload[index + 1]) &&
+        absl::ascii_isxdigit(payload[index + 2])) {
+      bytes += static_cast<char>(16 * g_ascii_xdigit_value(payload[index + 1]) +
+                                 g_ascii_xdigit_value(payload[index + 2]));
+      index += 2;
+    } else {
+      bytes += payload[index] == '_' ? ' ' : payload[index];
+    }
+  }
+  return bytes;
+}
+
+// Returns word in UTF-8 if convert_charset() decodes it, and otherwise leaves the invalid bytes to GMime.
+// The result has the Q encoding, because GMime stops at the first padding of adjacent base64 words.
+std::string transcode_word(const EncodedWord& word) {
+  const std::string bytes = decode_payload(word);
+  const std::optional<std::string> text = convert_charset(bytes, word.label.c_str());
+  const bool is_converted = text && *text != bytes;
+  std::string result = "=?" + (is_converted ? "utf-8" : get_extended_charset(word.label)) + "?Q?";
+  for (const char byte : is_converted ? *text : bytes) {
+    result += fmt::format("={:02X}", static_cast<uint8_t>(byte));
+  }
+  return result + "?=";
+}
+
 }  // namespace
 
 std::optional<std::string> convert_charset(std::string bytes, const char* label) {
@@ -74,31 +157,17 @@ std::optional<std::string> convert_charset(std::string bytes, const char* label)
 }
 
 std::string decode_header_value(std::string_view raw_value) {
-  constexpr size_t kMaxLabelBytes = 40;
+  const GlibText unfolded(g_mime_utils_header_unfold(std::string(raw_value).c_str()), g_free);
   std::string value;
-  for (size_t offset = raw_value.find("=?"); offset != std::string_view::npos;
-       offset = raw_value.find("=?")) {
-    value += raw_value.substr(0, offset + 2);
-    raw_value.remove_prefix(offset + 2);
-    const size_t size = raw_value.substr(0, kMaxLabelBytes).find('?');
-    // "=?" also occurs at the end of an encoded word, after base64's padding.
-    if (size != std::string_view::npos && size > 1 && absl::ascii_isalpha(raw_value.front())) {
-      value += get_extended_charset(std::string(raw_value.substr(0, size)));
-      raw_value.remove_prefix(size);
-    }
-  }
-  value += raw_value;
-  const GlibText unfolded(g_mime_utils_header_unfold(value.c_str()), g_free);
-  // GMime decodes adjacent words as one, and stops at the first padding. The readers drop a soft hyphen.
-  value.clear();
   std::string_view rest = unfolded.get();
-  for (size_t offset = rest.find("=?="); offset != std::string_view::npos; offset = rest.find("=?=")) {
-    value += rest.substr(0, offset + 3);
-    rest.remove_prefix(offset + 3);
-    if (const size_t gap = std::min(rest.find_first_not_of(" \t"), rest.size());
-        rest.substr(gap).starts_with("=?")) {
-      value += "\u00AD";
-      rest.remove_prefix(gap);
+  for (size_t offset = rest.find("=?"); offset != std::string_view::npos; offset = rest.find("=?")) {
+    value += rest.substr(0, offset);
+    rest.remove_prefix(offset);
+    if (const std::optional<EncodedWord> word = consume_adjacent_words(rest)) {
+      value += transcode_word(*word);
+    } else {
+      value += "=?";
+      rest.remove_prefix(2);
     }
   }
   value += rest;

@@ -178,6 +178,9 @@ struct HtmlHandler {
   void end_element(std::string_view name) {
     flush_text();
     styles.resize(std::max<size_t>(styles.size() - 1, 1));
+    if (name == "li") {
+      label.clear();
+    }
     if (name == "td" || name == "th") {
       builder.end_cell();
     } else if (name == "tr" && row_depth != 0) {

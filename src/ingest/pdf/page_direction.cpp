@@ -191,15 +191,6 @@ void reorder_opposite_runs(std::span<WordBox> words, bool is_page_mirrored) {
     while (!is_opposite(*std::prev(end))) {
       --end;
     }
-    // A number to the right of several Latin words continues that name, unless it starts the row, as a
-    // clause's does. "100 USD" and "USD 100" are drawn alike, and the first is more common.
-    if (is_page_mirrored && begin - words.begin() > 1 && end - begin > 1) {
-      const WordBox& number = *std::prev(begin);
-      if (std::ranges::all_of(number.text, absl::ascii_isdigit) &&
-          begin->box.left - number.box.right < number.box.get_height()) {
-        --begin;
-      }
-    }
     const float edge_sum = begin->box.left + std::prev(end)->box.right;
     std::reverse(begin, end);
     for (WordBox& word : std::span(begin, end)) {

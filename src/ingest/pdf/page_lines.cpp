@@ -283,6 +283,32 @@ bool is_single_character(const WordBox& word) {
   return text.empty();
 }
 
+// False for the groups of a list, such as "A B C D" and "Y N Y N". Each of letters is one character.
+bool is_spelled_word(std::span<const WordBox> letters) {
+  constexpr size_t kMinLetterCount = 4;
+  const auto is_vowel_or_non_ascii = [](const WordBox& letter) {
+    return letter.text.size() > 1 || letter.text.find_first_of("AEIOUaeiou") == 0;
+  };
+  return letters.size() >= kMinLetterCount && std::ranges::any_of(letters, is_vowel_or_non_ascii) &&
+         !std::ranges::is_sorted(letters, {}, &WordBox::text);
+}
+
+// Whether gaps wider than max_letter_gap divide letters into several groups, of which one spells a word.
+bool has_expanded_words(std::span<const WordBox> letters, float max_letter_gap) {
+  const auto is_word_gap = [&](const WordBox& previous, const WordBox& letter) {
+    return letter.box.left - previous.box.right > max_letter_gap;
+  };
+  for (std::span rest = letters; !rest.empty();) {
+    const size_t count =
+        std::min<size_t>(std::ranges::adjacent_find(rest, is_word_gap) - rest.begin() + 1, rest.size());
+    if (count < letters.size() && is_spelled_word(rest.first(count))) {
+      return true;
+    }
+    rest = rest.subspan(count);
+  }
+  return false;
+}
+
 // Poppler ends a word at a space, and also where the size or the baseline changes, or letters are set apart.
 float measure_letter_gap(std::span<const WordBox> words, float height) {
   constexpr size_t kMinSpacedLetterCount = 4;
@@ -292,14 +318,10 @@ float measure_letter_gap(std::span<const WordBox> words, float height) {
   }
   // Single letters and digits with only spaces between them are a list.
   const float gap = measure_space_width({.words = words});
-  // Expanded text has wider gaps between its words, and a list has none.
-  const auto is_word_gap = [&](const WordBox& previous, const WordBox& word) {
-    return word.box.left - previous.box.right > gap + height / 5;
-  };
   const auto is_digit = [](const WordBox& word) { return absl::ascii_isdigit(word.text.front()); };
-  const bool is_expanded =
-      gap < kMaxExpandedLetterGap * height && std::ranges::adjacent_find(words, is_word_gap) != words.end() &&
-      letter_count == words.size() && std::cmp_less(std::ranges::count_if(words, is_digit) * 2, words.size());
+  const bool is_expanded = gap < kMaxExpandedLetterGap * height && letter_count == words.size() &&
+                           has_expanded_words(words, gap + height / 5) &&
+                           std::cmp_less(std::ranges::count_if(words, is_digit) * 2, words.size());
   return gap < kMaxSpacedLetterGap * height || is_expanded
              ? std::max(kMaxLetterGap * height, gap + height / 20)
              : kMaxLetterGap * height;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include <array>
 #include <charconv>
@@ -10,6 +11,7 @@
 
 #include "common/text.h"
 #include "ingest/splitting/clause_marker.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {
@@ -38,8 +40,9 @@ struct EdgeRow {
   float gap = INFINITY;  // To the next row inward, in the unit of kMinRecurringMarginGap.
   bool is_in_edge_zone = false;
   bool is_recurring = false;
-  std::vector<bool> is_page_number;  // For each of numbers.
-  bool has_number_in_word = false;   // Directly after a letter, where no page number stands.
+  std::vector<bool> is_page_number;      // For each of numbers.
+  std::vector<int64_t> heading_numbers;  // Of a top row: those that a word names, as in "Unit 3".
+  bool has_number_in_word = false;       // Directly after a letter, where no page number stands.
   // These two need a line in the size of most lines of the page.
   bool continues_sentence = false;
   bool resembles_text = false;  // It continues a sentence, or is long.
@@ -78,6 +81,23 @@ void parse_pattern(EdgeRow& row) {
   }
 }
 
+// Appends each number of line_text that follows an ASCII word, unless that word means "page".
+void append_heading_numbers(std::string_view line_text, std::vector<int64_t>& numbers) {
+  const Words page_words{"page", "pg",   "p",    "sheet",  "seite",  "blatt", "pagina",
+                         "side", "sida", "sivu", "strona", "strana", "sayfa", "halaman"};
+  std::string previous_word;
+  for (const absl::string_view word : absl::StrSplit(std::string(line_text), ' ')) {
+    std::string_view rest(word.data(), word.size());
+    const std::string_view digits = consume_digits(rest);
+    if (!digits.empty() && !previous_word.empty() &&
+        std::ranges::all_of(previous_word, absl::ascii_isalpha) &&
+        std::ranges::count(page_words, previous_word) == 0) {
+      std::from_chars(digits.data(), digits.data() + digits.size(), numbers.emplace_back());
+    }
+    previous_word = absl::AsciiStrToLower(word);
+  }
+}
+
 bool is_bare_number(const EdgeRow& row) {
   return std::ranges::count(row.pattern, '#') == 1 &&
          row.pattern.find_first_not_of("#-–—[]|") == std::string::npos && !row.numbers.empty() &&
@@ -97,7 +117,7 @@ void mark_page_numbers(EdgeRow& row, EdgeRow& later_row, int64_t page_number, in
     }
   }
   for (size_t index = 0; index < row.numbers.size(); ++index) {
-    if (counts_pages(index)) {
+    if (counts_pages(index) && std::ranges::count(row.heading_numbers, row.numbers[index]) == 0) {
       row.is_page_number[index] = later_row.is_page_number[index] = true;
     }
   }
@@ -164,6 +184,9 @@ EdgeRows find_edge_rows(const PdfPage& page, Edge edge, float line_pitch) {
     for (const size_t index : row.line_indexes) {
       row.text.append(row.text.empty() ? "" : " ").append(format_whole_line(page.lines[index]));
       const PdfLine& line = page.lines[index];
+      if (edge == kTop) {
+        append_heading_numbers(line.text, row.heading_numbers);
+      }
       const bool has_text_size = std::abs(line.box.get_height() / text_height - 1) < kHeightTolerance;
       row.continues_sentence |=
           has_text_size && continues_sentence(line) && line.text.find(' ') != std::string::npos;

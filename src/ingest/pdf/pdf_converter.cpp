@@ -119,7 +119,7 @@ Status check_outcome(int status, std::string_view messages) {
 
 }  // namespace
 
-Result<std::string> convert_to_word_boxes(std::string_view pdf_bytes) {
+Result<ConvertedPdf> convert_to_word_boxes(std::string_view pdf_bytes) {
   // Readers accept this much before the header. Some writers pad the end.
   constexpr size_t kMaxPaddingBytes = 1024;
   if (pdf_bytes.substr(0, kMaxPaddingBytes).find("%PDF-") == std::string_view::npos) {
@@ -140,10 +140,6 @@ Result<std::string> convert_to_word_boxes(std::string_view pdf_bytes) {
         ErrorCode::kInvalidArgument,
         "the file is a portfolio of other files: extract them, for example with `pdfdetach -saveall`");
   }
-  if (catalog.is_dynamic_form) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the file is a dynamic XFA form, whose pages have no text: print it to a PDF file");
-  }
   const StandardStreams streams{create_memory_file(), create_memory_file(), create_memory_file()};
   if (std::ranges::any_of(streams, std::logical_not()) ||
       std::fwrite(pdf_bytes.data(), 1, pdf_bytes.size(), streams[STDIN_FILENO].get()) != pdf_bytes.size() ||
@@ -153,7 +149,7 @@ Result<std::string> convert_to_word_boxes(std::string_view pdf_bytes) {
   const Result<int> status = run_converter(streams);
   DRIFTLESS_RETURN_IF_ERROR(status);
   DRIFTLESS_RETURN_IF_ERROR(check_outcome(*status, read_memory_file(streams[STDERR_FILENO].get())));
-  return read_memory_file(streams[STDOUT_FILENO].get());
+  return ConvertedPdf{read_memory_file(streams[STDOUT_FILENO].get()), catalog.is_dynamic_form};
 }
 
 }  // namespace driftless

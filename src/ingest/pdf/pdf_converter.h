@@ -8,9 +8,13 @@
 
 namespace driftless {
 
-// Returns the XHTML that parse_word_boxes() reads. Fails if the file is encrypted, damaged, a portfolio or a
-// dynamic form, or exceeds a limit of file_limits.h, or if pdftotext is not on the PATH. Blocks, and may be
-// called from several threads.
-[[nodiscard]] Result<std::string> convert_to_word_boxes(std::string_view pdf_bytes);
+struct ConvertedPdf {
+  std::string xhtml;  // What parse_word_boxes() reads.
+  bool is_dynamic_form = false;
+};
+
+// Fails if the file is encrypted, damaged or a portfolio, or exceeds a limit of file_limits.h, or if
+// pdftotext is not on the PATH. Blocks, and may be called from several threads.
+[[nodiscard]] Result<ConvertedPdf> convert_to_word_boxes(std::string_view pdf_bytes);
 
 }  // namespace driftless

@@ -34,6 +34,13 @@ bool has_readable_text(const PdfPage& page) {
   return readable_count > unmapped_count;
 }
 
+// In each language, the page that stands in for a dynamic form asks for Adobe's viewer.
+bool is_form_placeholder(std::string_view text) {
+  constexpr size_t kMaxPlaceholderBytes = 2000;
+  return text.size() <= kMaxPlaceholderBytes &&
+         (text.find("Adobe") != std::string_view::npos || text.find("Acrobat") != std::string_view::npos);
+}
+
 std::string format_page_list(std::span<const size_t> page_numbers) {
   constexpr size_t kMaxListedCount = 20;
   return fmt::format("{}{}",
@@ -44,7 +51,17 @@ std::string format_page_list(std::span<const size_t> page_numbers) {
 }  // namespace
 
 Result<FileText> read_pdf(std::string_view file_bytes) {
-  return convert_to_word_boxes(file_bytes).and_then(read_word_boxes);
+  const Result<ConvertedPdf> converted = convert_to_word_boxes(file_bytes);
+  DRIFTLESS_RETURN_IF_ERROR(converted);
+  Result<FileText> text = read_word_boxes(converted->xhtml);
+  if (text && converted->is_dynamic_form) {
+    if (is_form_placeholder(text->document.text)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the file is a dynamic XFA form, whose pages have no text: print it to a PDF file");
+    }
+    text->warnings.emplace_back("the file is a dynamic XFA form, and only its stored pages are read");
+  }
+  return text;
 }
 
 Result<FileText> read_word_boxes(std::string_view xhtml) {

@@ -27,9 +27,9 @@ TEST(PageDirectionTest, keeps_a_number_after_a_hebrew_prefix) {
                                    "\u05D1-12.5%", "\u05DE-01.03.2024"));
 }
 
-TEST(PageDirectionTest, keeps_the_number_at_the_end_of_a_latin_name) {
-  EXPECT_THAT(read_row({"\u05D2", "\u05D1", "Halcyon", "Fund", "2020", "\u05D0"}),
-              testing::ElementsAre("\u05D0", "Halcyon", "Fund", "2020", "\u05D1", "\u05D2"));
+TEST(PageDirectionTest, keeps_an_amount_before_several_latin_words) {
+  EXPECT_THAT(read_row({"\u05D3", "\u05D2", "\u05D1", "US", "dollars", "100", "\u05D0"}),
+              testing::ElementsAre("\u05D0", "100", "US", "dollars", "\u05D1", "\u05D2", "\u05D3"));
 }
 
 TEST(PageDirectionTest, keeps_an_amount_before_its_unit) {
