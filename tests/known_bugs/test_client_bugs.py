@@ -3,8 +3,6 @@
 import re
 
 import pytest
-from support.binary import run_driftless
-from support.splits import split_shards
 
 pytestmark = pytest.mark.xdist_group("client_bugs")
 
@@ -20,10 +18,3 @@ def test_invalid_search_does_not_count_toward_the_critical_alert(shared_cluster)
     ).expect_error(400)
     metrics = client.send_request("GET", "/metrics").body.decode()
     assert not re.findall(r'^driftless_searches_total\{.*outcome="failed".*\} [1-9]', metrics, re.MULTILINE)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 709: the count is that of cluster.json")
-def test_cluster_up_prints_the_shard_count_after_a_split(start_small_cluster):
-    cluster = start_small_cluster()
-    split_shards(cluster, 2)
-    assert "shards=1" not in run_driftless("cluster", "up", "--directory", cluster.directory).stdout

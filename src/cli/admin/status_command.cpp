@@ -53,8 +53,10 @@ void print_upgrade(const json::object& upgrade) {
 }
 
 void print_migration(const json::object& migration) {
-  fmt::print("migration     {} ({}%); writes are paused\n", format_text(migration.at("stage")),
-             static_cast<int>(100 * migration.at("progress").to_number<double>()));
+  const json::value& progress = migration.at("progress");  // Null for a caller whom a wall excludes.
+  fmt::print(
+      "migration     {}{}; writes are paused\n", format_text(migration.at("stage")),
+      progress.is_null() ? "" : fmt::format(" ({}%)", static_cast<int>(100 * progress.to_number<double>())));
   if (migration.contains("blocked_reason")) {
     fmt::print("              cannot continue: {}\n", format_text(migration.at("blocked_reason")));
   } else if (!migration.at("waiting_for").as_string().empty()) {

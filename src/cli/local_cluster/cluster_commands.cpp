@@ -47,10 +47,11 @@ class OptionOverrides {
   std::vector<std::function<void(LocalClusterOptions&)>> assignments_;
 };
 
-void print_summary(const Manifest& manifest) {
+void print_summary(const RunningCluster& cluster) {
+  const Manifest& manifest = cluster.manifest;
   const LocalClusterOptions& options = manifest.options;
   fmt::print("The cluster is up: shards={} replicas={} nodes={}\nGateways: {}\nLogs: {}/logs\n",
-             options.shard_count, options.replica_count, options.node_count,
+             cluster.shard_count, options.replica_count, options.node_count,
              fmt::join(manifest.list_addresses("gateway", options.get_url_prefix()), " "), options.directory);
 }
 

@@ -272,7 +272,7 @@ Status secure_etcd_peers(Manifest& manifest, Duration timeout) {
 
 }  // namespace
 
-Result<Manifest> start_cluster(const ClusterUpRequest& request) {
+Result<RunningCluster> start_cluster(const ClusterUpRequest& request) {
   const auto etcd = find_etcd_executable();
   DRIFTLESS_RETURN_IF_ERROR(etcd);
   const auto directory = open_directory(request.directory);
@@ -312,7 +312,7 @@ Result<Manifest> start_cluster(const ClusterUpRequest& request) {
     }
     return tl::unexpected(status.error());
   }
-  return manifest;
+  return RunningCluster{*manifest, probe.get_shard_count()};
 }
 
 Result<ProcessEntry> start_named_process(const fs::path& directory_path, std::string_view name) {

@@ -17,9 +17,14 @@ struct ClusterUpRequest {
   std::function<void(LocalClusterOptions&, bool is_new)> apply_flags;
 };
 
+struct RunningCluster {
+  Manifest manifest;
+  size_t shard_count = 0;
+};
+
 // Creates or resumes the cluster: starts every process that is not running, and waits until all replicas
 // are verified. If a new cluster fails to start, its processes are stopped; an existing one keeps running.
-[[nodiscard]] Result<Manifest> start_cluster(const ClusterUpRequest& request);
+[[nodiscard]] Result<RunningCluster> start_cluster(const ClusterUpRequest& request);
 
 // Starts one stopped process with the argv in cluster.json, and waits until it answers.
 [[nodiscard]] Result<ProcessEntry> start_named_process(const std::filesystem::path& directory,

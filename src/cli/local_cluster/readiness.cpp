@@ -14,8 +14,7 @@ constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 // The controller's pending_condition covers only the members that it considers alive. That leaves out an
 // added node before its first heartbeat, and, in a new tenure, each gateway and controller that has not
 // reported yet.
-std::string check_members_have_joined(const Manifest& manifest, std::string_view cluster_state) {
-  const boost::json::value state = parse_json(cluster_state).value();
+std::string check_members_have_joined(const Manifest& manifest, const boost::json::value& state) {
   for (const ProcessEntry& process : manifest.processes) {
     const auto is_live_member = [&](const boost::json::value& member) {
       return member.at("name").as_string() == process.name && member.at("alive").as_bool();
@@ -80,7 +79,11 @@ std::string ReadinessProbe::check_cluster() {
         rpc_.call_blocking<proto::ClusterStateResponse>(address, proto::ClusterStateRequest(), kProbeTimeout);
     if (state) {
       condition = state->pending_condition().empty() ? gateway_condition : state->pending_condition();
-      condition = condition.empty() ? check_members_have_joined(manifest_, state->json()) : condition;
+      if (condition.empty()) {
+        const boost::json::value cluster_state = parse_json(state->json()).value();
+        condition = check_members_have_joined(manifest_, cluster_state);
+        shard_count_ = cluster_state.at("shards").as_array().size();
+      }
       break;
     }
   }

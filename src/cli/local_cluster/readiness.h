@@ -9,7 +9,7 @@
 
 namespace driftless {
 
-// The methods block, and return the first condition that does not hold yet, or an empty string.
+// The checks block, and return the first condition that does not hold yet, or an empty string.
 class ReadinessProbe {
  public:
   explicit ReadinessProbe(const Manifest& manifest);
@@ -21,11 +21,14 @@ class ReadinessProbe {
   // Whether every process answers and has applied the active controller's view, every gateway is ready, and
   // every replica is verified and in sync.
   std::string check_cluster();
+  // As of the last successful check_cluster(). After a split it exceeds the count in the manifest.
+  size_t get_shard_count() const { return shard_count_; }
 
  private:
   std::string check_http(const ProcessEntry& process, const std::string& target);
 
   const Manifest& manifest_;
+  size_t shard_count_ = 0;
   TlsContextPointer tls_;
   EventLoop loop_{"readiness"};
   RpcClient rpc_{loop_, {.tls = tls_}};
