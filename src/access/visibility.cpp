@@ -16,6 +16,25 @@ bool is_viewer_restricted(const Viewer& viewer, const WallIndex& walls) {
   return viewer.key_wall || walls.may_exclude_viewer(viewer);
 }
 
+bool has_stricter_wall(const Viewer& viewer, const WallIndex& previous, const WallIndex& current) {
+  if (previous.get_digest() == current.get_digest()) {
+    return false;
+  }
+  const auto is_excluding = [&](const NamedWall* wall) {
+    return wall != nullptr && !wall->get_record().is_deleted() && wall->excludes_viewer(viewer);
+  };
+  const auto is_stricter = [&](const NamedWall& wall) {
+    const proto::WallRecord& record = wall.get_record();
+    const NamedWall* replaced = previous.find_record(record.name());
+    return is_excluding(&wall) &&
+           (!is_excluding(replaced) || replaced->get_record().filter() != record.filter() ||
+            replaced->get_record().field_types() != record.field_types());
+  };
+  bool is_found = false;
+  current.visit_records([&](const NamedWall& wall) { is_found = is_found || is_stricter(wall); }, &previous);
+  return is_found;
+}
+
 Visibility::Visibility(std::shared_ptr<const Viewer> viewer, WallIndexPointer walls)
     : viewer_(std::move(viewer)),
       walls_(std::move(walls)),

@@ -56,5 +56,7 @@ class Visibility final : public Restriction, public std::enable_shared_from_this
 
 // Whether some wall may hide a passage from viewer. It compiles nothing.
 bool is_viewer_restricted(const Viewer& viewer, const WallIndex& walls);
+// Whether a wall of current may hide something from viewer that the wall of that name in previous does not.
+bool has_stricter_wall(const Viewer& viewer, const WallIndex& previous, const WallIndex& current);
 
 }  // namespace driftless

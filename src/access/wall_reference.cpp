@@ -12,6 +12,8 @@ namespace {
 // A reference has the digest, the KeyWall's ID, the admin flag and the principals, with this between them.
 constexpr char kSeparator = '\t';
 constexpr std::string_view kAdminFlag = "admin";
+// Follows the digest. Release 0.3.0 ignores it.
+constexpr std::string_view kPinnedSuffix = "=";
 
 // Without its mark and its line feed.
 std::string_view get_content(std::string_view line) {
@@ -24,9 +26,13 @@ std::string_view take_part(std::string_view& rest) {
   return part;
 }
 
-// Takes the first two parts, and checks that table has both. The result is null for a viewer without a
-// KeyWall.
-Result<std::shared_ptr<const KeyWall>> take_key_wall(std::string_view& rest, const WallTable& table) {
+struct ReferencedWalls {
+  std::shared_ptr<const KeyWall> key_wall;  // Null for a viewer without one.
+  const WallIndexPointer& named_walls;
+};
+
+// Takes the first two parts, and checks that table has both.
+Result<ReferencedWalls> take_walls(std::string_view& rest, const WallTable& table) {
   const std::string_view digest_text = take_part(rest);
   uint64_t digest = 0;
   if (std::from_chars(digest_text.begin(), digest_text.end(), digest, 16).ec != std::errc()) {
@@ -37,16 +43,19 @@ Result<std::shared_ptr<const KeyWall>> take_key_wall(std::string_view& rest, con
   if (!table.includes_state(digest) || (!id.empty() && !key_wall)) {
     return make_error(ErrorCode::kUnavailable, "the node has not received the gateway's walls yet");
   }
-  return key_wall;
+  return ReferencedWalls{std::move(key_wall), digest_text.ends_with(kPinnedSuffix)
+                                                  ? table.find_recent_index(digest)
+                                                  : table.get_index()};
 }
 
 }  // namespace
 
-std::string format_wall_reference(const Viewer& viewer, const WallIndex& walls) {
+std::string format_wall_reference(const Viewer& viewer, const WallIndex& walls, WallState state) {
   if (!is_viewer_restricted(viewer, walls)) {
     return "";
   }
-  std::string line = fmt::format("{1}{2:x}{0}{3}{0}{4}", kSeparator, kRestrictionMark, walls.get_digest(),
+  std::string line = fmt::format("{1}{2:x}{3}{0}{4}{0}{5}", kSeparator, kRestrictionMark, walls.get_digest(),
+                                 state == WallState::kPinned ? kPinnedSuffix : "",
                                  viewer.key_wall ? std::string_view(viewer.key_wall->get_id()) : "",
                                  viewer.is_admin ? kAdminFlag : "");
   for (const std::string& principal : viewer.principals) {
@@ -57,21 +66,21 @@ std::string format_wall_reference(const Viewer& viewer, const WallIndex& walls) 
 
 Result<ResolvedReference> resolve_wall_reference(std::string_view line, const WallTable& table) {
   std::string_view rest = get_content(line);
-  return take_key_wall(rest, table).map([&](std::shared_ptr<const KeyWall> key_wall) {
+  return take_walls(rest, table).map([&](ReferencedWalls walls) {
     auto viewer = std::make_shared<Viewer>();
-    viewer->key_wall = std::move(key_wall);
+    viewer->key_wall = std::move(walls.key_wall);
     viewer->is_admin = take_part(rest) == kAdminFlag;
     while (!rest.empty()) {
       viewer->principals.emplace_back(take_part(rest));
     }
-    return ResolvedReference{std::move(viewer), table.get_index()};
+    return ResolvedReference{std::move(viewer), walls.named_walls};
   });
 }
 
 bool is_reference_compiled(std::string_view line, const WallTable& table) {
   std::string_view rest = get_content(line);
-  const Result<std::shared_ptr<const KeyWall>> key_wall = take_key_wall(rest, table);
-  return key_wall && (!*key_wall || (*key_wall)->is_compiled());
+  const Result<ReferencedWalls> walls = take_walls(rest, table);
+  return walls && (!walls->key_wall || walls->key_wall->is_compiled());
 }
 
 }  // namespace driftless

@@ -7,9 +7,18 @@ namespace driftless {
 
 class WallTable;
 
+// Which walls a receiver applies that has later ones than the sender.
+enum class WallState {
+  kLatest,
+  // The sender's, if the receiver still has that state. The sender must then discard an answer that
+  // has_stricter_wall() outdates.
+  kPinned,
+};
+
 // A reference names the viewer and the state of the walls, and has none of their values. It is an
 // empty filter for a viewer that is not restricted.
-std::string format_wall_reference(const Viewer& viewer, const WallIndex& walls);
+std::string format_wall_reference(const Viewer& viewer, const WallIndex& walls,
+                                  WallState state = WallState::kLatest);
 
 struct ResolvedReference {
   std::shared_ptr<const Viewer> viewer;

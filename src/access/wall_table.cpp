@@ -1,5 +1,7 @@
 #include "access/wall_table.h"
 
+#include <algorithm>
+
 namespace driftless {
 namespace {
 
@@ -7,6 +9,8 @@ namespace {
 constexpr size_t kMaxKnownDigestCount = 16384;
 // A gateway with a lease is at most 3 s behind.
 constexpr size_t kMaxSentDigestCount = 256;
+// Each keeps the buckets that the next change has copied.
+constexpr size_t kMaxPreviousIndexCount = 16;
 
 }  // namespace
 
@@ -25,6 +29,8 @@ void WallTable::merge_walls(std::span<const NamedWallPointer> walls,
   for (const NamedWallPointer& wall : walls) {
     if (lacks_record(wall->get_record())) {
       if (!index) {
+        previous_indexes_.push_front(index_);
+        previous_indexes_.resize(std::min(previous_indexes_.size(), kMaxPreviousIndexCount));
         index_ = index = std::make_shared<WallIndex>(*index_);
       }
       index->store_wall(wall);
@@ -36,6 +42,14 @@ void WallTable::merge_walls(std::span<const NamedWallPointer> walls,
     std::ranges::for_each(sender_digests, std::bind_front(&WallTable::record_digest, this));
   }
   record_digest(index_->get_digest());
+}
+
+const WallIndexPointer& WallTable::find_recent_index(uint64_t digest) const {
+  if (digest == index_->get_digest()) {
+    return index_;
+  }
+  const auto previous = std::ranges::find(previous_indexes_, digest, &WallIndex::get_digest);
+  return previous == previous_indexes_.end() ? index_ : *previous;
 }
 
 void WallTable::record_digest(uint64_t digest) {

@@ -26,6 +26,8 @@ class WallTable {
 
   // True only if this table has every record, or a later one, of the table whose index had that digest.
   bool includes_state(uint64_t digest) const { return digest == 0 || known_digests_.contains(digest); }
+  // Returns the index with that digest if it is one of this table's latest few, and otherwise get_index().
+  const WallIndexPointer& find_recent_index(uint64_t digest) const;
 
   // Keys with the same filter_text share the result.
   std::shared_ptr<const KeyWall> store_key_wall(std::string filter_text);
@@ -36,7 +38,8 @@ class WallTable {
   void record_digest(uint64_t digest);
 
   WallIndexPointer index_ = std::make_shared<const WallIndex>();
-  std::deque<uint64_t> digest_history_;  // The elements of known_digests_, the oldest first.
+  std::deque<WallIndexPointer> previous_indexes_;  // The newest first.
+  std::deque<uint64_t> digest_history_;            // The elements of known_digests_, the oldest first.
   absl::flat_hash_set<uint64_t> known_digests_;
   absl::flat_hash_map<std::string, std::shared_ptr<const KeyWall>> key_walls_;
 };

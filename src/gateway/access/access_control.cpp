@@ -94,10 +94,17 @@ Status check_anonymous_access(const KeyCache& keys, bool is_setup) {
   return is_setup ? Status() : check_no_walls(keys);
 }
 
-// The nodes apply no wall to a read that carries no reference, although their walls may be more recent.
-Status check_unrestricted_read(const KeyCache& keys, const std::shared_ptr<const KeyGrant>& grant) {
+bool are_walls_outdated(const KeyCache& keys, const std::shared_ptr<const Viewer>& viewer,
+                        const WallIndexPointer& walls) {
+  return has_stricter_wall(*viewer, *walls, *keys.get_named_walls());
+}
+
+// The nodes have applied `walls`, so the answer may have a passage that was written behind a later one. The
+// lease comes first, because only with it has the gateway every acknowledged wall.
+Status check_read(const KeyCache& keys, const std::shared_ptr<const KeyGrant>& grant,
+                  const WallIndexPointer& walls) {
   DRIFTLESS_RETURN_IF_ERROR(check_key(keys, grant->name));
-  if (is_viewer_restricted(*grant->viewer, *keys.get_named_walls())) {
+  if (are_walls_outdated(keys, grant->viewer, walls)) {
     return make_error(ErrorCode::kUnavailable, "the walls changed while the request ran: repeat it");
   }
   return {};
@@ -245,16 +252,24 @@ Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role
                 .rate_limiter = grant->rate_limiter};
   if (required_role == Role::kWrite) {
     add_wall_guard(keys_, request, *grant, caller);
-  } else if (grant->viewer) {
-    caller.mandatory_filter = format_wall_reference(*grant->viewer, *keys_.get_named_walls());
   }
-  if (grant->viewer) {
-    caller.get_visibility = std::bind_front(get_visibility, std::cref(keys_), grant->viewer);
-    if (required_role != Role::kWrite && caller.mandatory_filter.empty()) {
-      caller.check_credentials = std::bind_front(check_unrestricted_read, std::cref(keys_), *authentication);
-    } else {
-      caller.check_credentials = std::bind_front(check_key, std::cref(keys_), grant->name);
-    }
+  if (!grant->viewer) {
+    return caller;
+  }
+  const WallIndexPointer walls = keys_.get_named_walls();
+  const bool is_read = required_role == Role::kRead;
+  if (required_role != Role::kWrite) {
+    caller.mandatory_filter =
+        format_wall_reference(*grant->viewer, *walls, is_read ? WallState::kPinned : WallState::kLatest);
+  }
+  caller.get_visibility = std::bind_front(get_visibility, std::cref(keys_), grant->viewer);
+  if (is_read) {
+    caller.has_outdated_walls = std::bind_front(are_walls_outdated, std::cref(keys_), grant->viewer, walls);
+  }
+  if (is_read || (required_role == Role::kAdmin && caller.mandatory_filter.empty())) {
+    caller.check_credentials = std::bind_front(check_read, std::cref(keys_), *authentication, walls);
+  } else {
+    caller.check_credentials = std::bind_front(check_key, std::cref(keys_), grant->name);
   }
   return caller;
 }

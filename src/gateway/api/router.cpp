@@ -329,22 +329,26 @@ Task<HttpResponse> Router::dispatch_match(HttpRequest http_request,
     return add_auditing(caller.audit, AuditDurability::kWritten,
                         make_ready_task(make_rate_response(caller, delay)));
   }
-  return match->entry->route.role == Role::kRead && caller.get_visibility && caller.mandatory_filter.empty()
-             ? repeat_if_restricted(std::move(http_request), std::move(*match))
-             : run_request(std::move(http_request), std::move(*match));
+  return caller.has_outdated_walls ? repeat_if_restricted(std::move(http_request), std::move(*match))
+                                   : run_request(std::move(http_request), std::move(*match));
 }
 
 Task<HttpResponse> Router::repeat_if_restricted(HttpRequest request, Match match) const {
-  const auto get_visibility = match.caller.get_visibility;
+  constexpr int kMaxAttemptCount = 10;
+  std::function<bool()> has_outdated_walls = match.caller.has_outdated_walls;
   HttpResponse response = co_await run_request(request, std::move(match));
-  if (response.status != get_http_status(ErrorCode::kUnavailable) || !get_visibility()) {
-    co_return response;
+  for (int attempt_count = 1;
+       attempt_count < kMaxAttemptCount && response.status == get_http_status(ErrorCode::kUnavailable) &&
+       has_outdated_walls && has_outdated_walls();
+       ++attempt_count) {
+    tl::expected<Match, HttpResponse> next_match = match_request(request);
+    if (!next_match) {
+      break;
+    }
+    has_outdated_walls = next_match->caller.has_outdated_walls;
+    response = co_await run_request(request, std::move(*next_match));
   }
-  tl::expected<Match, HttpResponse> next_match = match_request(request);
-  if (!next_match) {
-    co_return response;
-  }
-  co_return co_await run_request(std::move(request), std::move(*next_match));
+  co_return response;
 }
 
 Task<HttpResponse> Router::run_request(HttpRequest http_request, Match match) const {

@@ -39,6 +39,9 @@ struct Caller {
   // kUnavailable without a key lease. The first fails with kUnauthenticated once the caller has lost its
   // access.
   std::function<Status()> check_credentials;
+  // Whether a wall that has arrived since the authorization may hide more from the caller, in which case
+  // check_credentials fails too. Null unless the route has the role read and the caller has a name.
+  std::function<bool()> has_outdated_walls;
   // Fails as WallGuard::check_current_walls does.
   std::function<Status(bool replaces_metadata)> check_walls;
   // Under the latest walls. Returns null if they hide nothing from the caller. Null for a caller without a
@@ -148,7 +151,7 @@ class Router {
   std::optional<Task<>> refresh_credentials(const HttpRequest& request, const HttpResponse& refusal) const;
   Task<HttpResponse> dispatch_after(Task<> refresh, HttpRequest request) const;
   Task<HttpResponse> dispatch_match(HttpRequest request, tl::expected<Match, HttpResponse> match) const;
-  // A read that began without walls is repeated if a wall has excluded its caller meanwhile.
+  // A read is repeated if a wall has begun to hide more from its caller meanwhile.
   Task<HttpResponse> repeat_if_restricted(HttpRequest request, Match match) const;
   Task<HttpResponse> run_request(HttpRequest request, Match match) const;
   // Returns the route that the request's sender may call, or the refusal.

@@ -1,0 +1,22 @@
+# Bug 308: a read mixed two forms of a wall, or showed what was written behind a new one
+
+**Found by** an independent tester (a model).
+
+**How it showed.** While a wall moved between two matters, a count had parts of both. Under a partial partition, a delayed list returned a passage that was first
+written after its wall had been acknowledged.
+
+**Cause.** Each node applied its own latest walls, and the gateway checked the walls again only for a caller whom none had excluded.
+
+**Fix.** A read pins the gateway's state of the walls, and a node keeps its last 16 states. The mark is a suffix of the digest, which 0.3.0 ignores and never sends, so it
+needs no cluster version. After every read, the gateway looks for a wall that has begun to hide more from the caller, and then repeats the read, at most nine times.
+
+Two options were rejected unbuilt. A node that refuses every other digest fails all searches with a reference during each change. A gateway that repeats after any change
+slows the callers whom the change does not concern.
+
+**Cost.** One comparison of digests for each read, and a copy of the request for a caller whom a wall excludes. A new `allow_only` wall repeats the running reads of everyone outside it, whatever
+they match, so a long count fails if such walls arrive faster than it runs.
+
+**What remains.** A node that has skipped the pinned state, as when two changes reach it together, applies its latest, so forms can still mix. A dry run is a write
+request, which is neither pinned nor repeated. A wall that is created and deleted within one read is not noticed.
+
+**Tests.** `tests/security/test_overlapping_wall_changes.py`, and `WallStateTest` in `tests/unit/access/wall_load_test.cpp`.
