@@ -14,8 +14,6 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr size_t kMaxNameBytes = 128;
-
 Status parse_principals(std::string_view field, const json::value& list, proto::WallRecord& wall) {
   if (!list.is_array() || !std::ranges::all_of(list.get_array(), &json::value::is_string)) {
     return make_error(ErrorCode::kInvalidArgument, "{} must be a list of principals, got {}", field,
@@ -86,9 +84,9 @@ Status validate_record_name(const json::value& name) {
     return absl::ascii_isalnum(character) ||
            std::string_view("-_.@").find(character) != std::string_view::npos;
   };
-  if (text.empty() || text.size() > kMaxNameBytes || !std::ranges::all_of(text, is_allowed)) {
+  if (text.empty() || text.size() > kMaxWallNameBytes || !std::ranges::all_of(text, is_allowed)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "name must be 1 to {} ASCII letters, digits and -_.@, got {}", kMaxNameBytes,
+                      "name must be 1 to {} ASCII letters, digits and -_.@, got {}", kMaxWallNameBytes,
                       abbreviate_json(name));
   }
   return {};
@@ -130,7 +128,7 @@ json::object format_wall(const proto::WallRecord& wall) {
 proto::WallRecord rename_wall_variant(proto::WallRecord wall) {
   wall.clear_revision();
   const std::string suffix = fmt::format(".backup-{:016x}", compute_wall_digest(wall));
-  wall.set_name(wall.name().substr(0, kMaxNameBytes - suffix.size()) + suffix);
+  wall.set_name(wall.name().substr(0, kMaxWallNameBytes - suffix.size()) + suffix);
   return wall;
 }
 

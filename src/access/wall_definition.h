@@ -11,6 +11,7 @@ namespace driftless {
 class FilterBinder;
 
 inline constexpr uint32_t kWallFormatVersion = 1;
+inline constexpr size_t kMaxWallNameBytes = 128;
 inline constexpr size_t kMaxWallDefinitionBytes = size_t{256} << 10;
 
 // The rule for the names of keys and walls.

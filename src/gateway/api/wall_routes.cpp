@@ -1,6 +1,7 @@
 // The routes of named walls.
 #include "access/wall_definition.h"
 #include "access/wall_index.h"
+#include "access/wall_load.h"
 #include "common/json.h"
 #include "gateway/access/key_change.h"
 #include "gateway/api/routes.h"
@@ -84,11 +85,10 @@ Task<Result<WallRecords>> parse_walls(const GatewayContext& context, KeyCache& k
   co_return status.map([&] { return std::move(parsed.walls); });
 }
 
-// Responds with body and the field unconfirmed_gateways.
-Task<HttpResponse> commit_walls(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
-                                WallRecords walls, json::object body) {
+// Adds the gateways that have not confirmed the change to unconfirmed_names.
+Task<Status> commit_wall_stage(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
+                               WallRecords walls, std::set<std::string>& unconfirmed_names) {
   const Caller& caller = request.caller;
-  std::set<std::string> unconfirmed_names;
   for (auto next = walls.begin(); next != walls.end();) {
     proto::KeyTableRequest change;
     change.mutable_condition()->set_issuer_name(caller.key_name);
@@ -109,7 +109,7 @@ Task<HttpResponse> commit_walls(const GatewayContext& context, KeyCache& keys, c
                                     std::move(on_done));
       });
       if (!status) {
-        co_return make_error_response(status.error());
+        co_return status;
       }
     }
     const KeyChangeOutcome outcome = co_await await_callback<KeyChangeOutcome>([&](auto on_done) {
@@ -117,17 +117,31 @@ Task<HttpResponse> commit_walls(const GatewayContext& context, KeyCache& keys, c
                         make_client_connection(request));
     });
     if (!outcome.unconfirmed_names) {
-      const Error& error = outcome.unconfirmed_names.error();
-      co_return make_error_response(error, error.code == ErrorCode::kNotFound ? "wall" : "");
+      co_return tl::unexpected(outcome.unconfirmed_names.error());
     }
     const Status types = co_await confirm_wall_types(context, std::move(field_types));
     if (!types) {
-      co_return make_error_response(
-          {ErrorCode::kUnavailable,
-           "the wall is stored, but may read its fields by outdated types, so store it again: " +
-               types.error().message});
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "the wall is stored, but may read its fields by outdated types, so store it again: {}",
+          types.error().message);
     }
     unconfirmed_names.insert(outcome.unconfirmed_names->begin(), outcome.unconfirmed_names->end());
+  }
+  co_return Status();
+}
+
+// Responds with body and the field unconfirmed_gateways.
+Task<HttpResponse> commit_walls(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
+                                std::vector<WallRecords> stages, json::object body) {
+  std::set<std::string> unconfirmed_names;
+  for (WallRecords& walls : stages) {
+    const Status status =
+        co_await commit_wall_stage(context, keys, request, std::move(walls), unconfirmed_names);
+    if (!status) {
+      co_return make_error_response(status.error(),
+                                    status.error().code == ErrorCode::kNotFound ? "wall" : "");
+    }
   }
   body["unconfirmed_gateways"] = json::array(unconfirmed_names.begin(), unconfirmed_names.end());
   co_return HttpResponse{.body = format_json(body)};
@@ -142,23 +156,30 @@ Task<HttpResponse> handle_store(const GatewayContext& context, KeyCache& keys, A
     co_return make_error_response(walls.error());
   }
   json::object body;
+  std::vector<WallRecords> stages;
   if (request.http.method == "PUT") {
     body = format_wall(walls->front());
+    stages.push_back(std::move(*walls));
   } else {
+    // Without a lease, the plan could take a replacement for a new wall.
+    if (const Status status = keys.check_lease(); !status) {
+      co_return make_error_response(status.error());
+    }
     body["acknowledged"] = walls->size();
+    stages = co_await run_work(&context.workers,
+                               [&] { return plan_wall_load(*keys.get_named_walls(), std::move(*walls)); });
   }
-  co_return co_await commit_walls(context, keys, request, std::move(*walls), std::move(body));
+  co_return co_await commit_walls(context, keys, request, std::move(stages), std::move(body));
 }
 
 Task<HttpResponse> handle_delete(const GatewayContext& context, KeyCache& keys, ApiRequest request) {
-  WallRecords walls(1);
-  walls[0].set_format_version(kWallFormatVersion);
-  walls[0].set_name(make_printable(abbreviate_text(request.path_parameter, 200)));
-  walls[0].set_is_deleted(true);
+  const std::string name = make_printable(abbreviate_text(request.path_parameter, 200));
+  std::vector<WallRecords> stages(1);
+  stages[0].push_back(make_wall_deletion(name));
   json::object body;
-  body["name"] = walls[0].name();
+  body["name"] = name;
   body["deleted"] = true;
-  co_return co_await commit_walls(context, keys, request, std::move(walls), std::move(body));
+  co_return co_await commit_walls(context, keys, request, std::move(stages), std::move(body));
 }
 
 Task<HttpResponse> handle_wall_get(KeyCache& keys, ApiRequest request) {
