@@ -14,7 +14,8 @@ Two options were rejected unbuilt. A node that refuses every other digest fails 
 slows the callers whom the change does not concern.
 
 **Cost.** One comparison of digests for each read, and a copy of the request for a caller whom a wall excludes. A new `allow_only` wall repeats the running reads of everyone outside it, whatever
-they match, so a long count fails if such walls arrive faster than it runs.
+they match, so a long count fails if such walls arrive faster than it runs. Four clients searched while 150 such walls were created in 6 s, and during a load of 20,000: none of
+12,587 searches failed. Their medians were 2.7 and 2.6 ms (before: 2.7 and 2.7), and their p99 7.1 and 27 ms (6.2 and 33), in one run on a busy machine.
 
 **What remains.** A node that has skipped the pinned state, as when two changes reach it together, applies its latest, so forms can still mix. A dry run is a write
 request, which is neither pinned nor repeated. A wall that is created and deleted within one read is not noticed.
