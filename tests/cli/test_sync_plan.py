@@ -319,3 +319,16 @@ def test_move_of_equal_files_is_refused_if_one_was_amended(workspace):
     workspace.write_document("room/old/b.txt", "Pay to account X.")
     (workspace.directory / "room/old").rename(workspace.directory / "room/new")
     assert "amendment" in workspace.expect_refusal("room", "--sync")
+
+
+def test_later_wall_follows_its_file_after_loads_of_a_subdirectory(workspace):
+    workspace.write_file("room/deal/bid.txt", SECRET)
+    workspace.run_command(*SYNC_ARGUMENTS)
+    update_document(workspace, "room/deal/bid.txt", access="restricted")
+    secret = workspace.create_key("read", access="restricted")
+    for _ in range(2):
+        workspace.load_files("room/deal", access="restricted")
+    (workspace.directory / "room/deal/bid.txt").rename(workspace.directory / "room/deal/signed.txt")
+    workspace.run_command(*SYNC_ARGUMENTS)
+    assert not is_exposed(workspace, secret)
+    assert list_contracts(workspace, "access") == {"room/deal/signed.txt": (SECRET, "restricted")}

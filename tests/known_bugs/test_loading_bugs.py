@@ -46,10 +46,10 @@ def test_attached_copy_gets_the_later_wall(workspace, walled_secret):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 934: a subdirectory declares a later wall")
-def test_later_wall_follows_its_file_after_a_load_of_a_subdirectory(workspace, walled_secret):
-    """Each directory argument is a whole source (input_files.cpp), so its metadata counts as declared, and the
+def test_later_wall_follows_its_file_after_a_sync_of_a_subdirectory(workspace, walled_secret):
+    """The directory of a sync is a whole source (input_files.cpp), so its metadata counts as declared, and the
     document leaves the source of the parent directory."""
-    workspace.load_files("share/acme", client="acme")
+    workspace.load_files("share/acme", "--sync", client="acme")
     (workspace.directory / "share/acme/deal.txt").rename(workspace.directory / "share/acme/signed.txt")
     workspace.load_files("share", "--sync", client="none", check=False)
     assert workspace.count_passages(walled_secret) == 0

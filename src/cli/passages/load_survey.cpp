@@ -107,6 +107,21 @@ void inspect_unowned_files(const InputFiles& inputs, LoadSurvey& survey) {
   }
 }
 
+// A directory may be a part of a larger source. So without --sync, a load takes no document with a later wall
+// from another source, and declares nothing for it, as if its file were an argument.
+void keep_sources_of_walled_files(LoadSurvey& survey) {
+  for (SourceFile& file : survey.files) {
+    if (survey.rules.is_sync || file.ownership != Ownership::kOwner || file.has_declared_id) {
+      continue;
+    }
+    const StoredFile& stored = survey.stored_files.at(file.id);
+    if (!stored.is_in_source && stored.has_later_wall() && !stored.get_first_document().load_id.empty()) {
+      file.is_partial = true;
+      file.load_id.clear();
+    }
+  }
+}
+
 Status list_sources(StoredFileReader& stored, std::span<const FileNames> names,
                     const FileLoadOptions& options) {
   std::set<std::string> load_ids;
@@ -283,6 +298,7 @@ Result<LoadSurvey> survey_load(GatewayClient& client, const HttpHeaders& headers
   survey.stored_files = std::move(stored.get_files());
   survey.rules.wall_fields = stored.get_wall_fields();
   inspect_unowned_files(inputs, survey);
+  keep_sources_of_walled_files(survey);
   return survey;
 }
 
