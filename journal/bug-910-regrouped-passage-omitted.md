@@ -24,6 +24,9 @@ The gateway repeats all of these searches, concurrently, and starts over unless 
 | **Repeat all searches** | Chosen. None of 1,616 answers was incomplete under the tester's load. |
 | Scan the rows whose version is above that of the first search | Not built. It needs versions for each shard in requests and replies, and bulk writes could make it fail without end. |
 
+Requiring the same hits was too strict. An independent tester (a model) got a 503 for 28 of 30 searches of 3,000 hits beside plain inserts. The second round is now the answer if it has every hit
+of the first, or a full group of better ones. Only the groups' best hits, and the hits of a document that two searches share, must be the same.
+
 One case remains: a passage that changes its group at least three times during one search, at the right moments, escapes both rounds. For a plain passage with
 `collapse: document`, two changes suffice.
 
@@ -41,4 +44,4 @@ Other searches are unchanged.
 
 ## Tests
 
-`test_hits_per_group_omits_no_passage_that_changes_its_group` in `tests/api/test_equal_values.py`.
+`test_hits_per_group_omits_no_passage_that_changes_its_group` and `test_hits_per_group_answers_while_inserts_land_among_its_hits` in `tests/api/test_equal_values.py`.

@@ -23,11 +23,29 @@ constexpr size_t kRequestOverheadBytes = 1024;
 // Writes up to this size are batched. They do not wait for the apply queue, which admits writes singly.
 constexpr size_t kMaxSmallWriteBytes = size_t{16} << 10;
 
-Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch batch, TimePoint deadline) {
+// A redacted line only gets its recorded outcome. An update that has started on its anchor would stay half
+// done, so only its steps wait for space.
+bool adds_data(const proto::WriteBatch& batch) {
+  const proto::FilterChangeStart& start = batch.filter_change().start();
+  return std::ranges::any_of(
+             batch.mutations(),
+             [](const proto::Mutation& line) { return !line.is_delete() && !line.is_redacted(); }) ||
+         std::ranges::any_of(batch.documents(),
+                             [](const proto::DocumentMutation& line) {
+                               return line.has_replacement() && !line.is_redacted();
+                             }) ||
+         (start.definition().has_update() && !start.shard_versions().empty());
+}
+
+Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch batch, bool is_disk_full,
+                                     TimePoint deadline) {
   if (Clock::now() > deadline) {
     return make_error(ErrorCode::kOverloaded, "the write's deadline passed before its digests were checked");
   }
   if (batch.has_filter_change()) {
+    if (is_disk_full && adds_data(batch)) {
+      return make_full_disk_error(data.store->get_shard());
+    }
     return encode_filter_change(data, std::move(*batch.mutable_filter_change()));
   }
   proto::WriteBatch expanded = batch;
@@ -37,15 +55,10 @@ Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch 
   const Result<proto::LineOutcomes> outcomes = data.access_store(
       [&](const ShardStore& store) { return store.find_line_outcomes(batch.request_id()); });
   const bool is_redacted = outcomes && redact_decided_lines(expanded, *outcomes);
+  if (is_disk_full && adds_data(expanded)) {
+    return make_full_disk_error(data.store->get_shard());
+  }
   return encode_write_payload(std::move(is_redacted ? expanded : batch));
-}
-
-// An update that has started on its anchor would stay half done, so only its steps wait for space.
-bool adds_data(const proto::WriteBatch& batch) {
-  const proto::FilterChangeStart& start = batch.filter_change().start();
-  return !std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete) ||
-         std::ranges::any_of(batch.documents(), &proto::DocumentMutation::has_replacement) ||
-         (start.definition().has_update() && !start.shard_versions().empty());
 }
 
 uint64_t get_epoch(const ReplicaDriver& driver) {
@@ -132,9 +145,6 @@ Result<ReplicaDataPointer> WriteService::admit_write(const proto::WriteRequest& 
   const ShardId shard{request.ticket().shard()};
   const Result<ReplicaDriver*> driver = find_primary(shard);
   DRIFTLESS_RETURN_IF_ERROR(driver);
-  if (host_.is_disk_full(shard) && adds_data(request.batch())) {
-    return make_full_disk_error(shard);
-  }
   for (const proto::Mutation& mutation : request.batch().mutations()) {
     DRIFTLESS_RETURN_IF_ERROR(host_.check_shard_of_id(mutation.id(), shard));
   }
@@ -198,11 +208,12 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
     }));
   };
   const bool is_small = size_bytes <= kMaxSmallWriteBytes;
-  auto check_write = [this, ticket = request.ticket(), deadline, is_small, data = std::move(*data),
+  auto check_write = [this, ticket = request.ticket(), deadline, is_small,
+                      is_disk_full = host_.is_disk_full(shard), data = std::move(*data),
                       batch = std::move(*request.mutable_batch()),
                       on_applied = std::move(on_applied)]() mutable -> Callback<void()> {
     auto log_write = [this, ticket, deadline, is_small,
-                      payload = check_and_encode(*data, std::move(batch), deadline),
+                      payload = check_and_encode(*data, std::move(batch), is_disk_full, deadline),
                       on_finished = WriteCallback(std::move(on_applied))]() mutable {
       propose_write(ticket, std::move(payload), deadline,
                     is_small ? batcher_.track_proposal(std::move(on_finished)) : std::move(on_finished));

@@ -108,3 +108,36 @@ def test_hits_per_group_omits_no_passage_that_changes_its_group(cluster, field):
         answer = cluster.client.search("rent", filter={field: {"exists": True}}, **options)
         assert sorted(hit["id"] for hit in answer["hits"]) == sorted(ids)
     thread.join()
+
+
+def test_hits_per_group_answers_while_inserts_land_among_its_hits(cluster, field):
+    def make_passage(name, text, group):
+        return {"id": f"{field}-{name}", "text": text, "metadata": {field: f"group {group}"}}
+
+    cluster.client.load_passages([make_passage(f"best{group}", "rent", group) for group in range(30)])
+    cluster.client.load_passages(
+        [make_passage(f"z{index}", "The rent is due.", index % 30) for index in range(3000)]
+    )
+    is_stopped = threading.Event()
+
+    def insert_passages(group):
+        """Each ID sorts before the earlier ones of its group, and so displaces one of them."""
+        client, number = Client(cluster.urls[1]), 999_999
+        while not is_stopped.is_set():
+            client.load_passages([make_passage(f"{number}-{group}", "The rent is due.", group)])
+            number -= 1
+
+    threads = [threading.Thread(target=insert_passages, args=[group]) for group in range(4)]
+    for thread in threads:
+        thread.start()
+    try:
+        options = {"k": 30, "collapse": field, "hits_per_group": 100, "timeout_ms": 30000}
+        for _ in range(5):
+            assert (
+                len(cluster.client.search("rent", filter={field: {"exists": True}}, **options)["hits"])
+                == 3000
+            )
+    finally:
+        is_stopped.set()
+        for thread in threads:
+            thread.join()

@@ -25,7 +25,9 @@ def send_put(cluster):
 
 def test_full_node_refuses_growth_but_deletes_and_restarts(start_cluster, other_model_path):
     cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, controllers=1)
-    ids = write_passages(cluster, "old")
+    ids = write_passages(cluster, "old") | {"keyed"}
+    keyed_put = ("PUT", "/v1/passages/keyed", {"text": "rent"}, {"Idempotency-Key": "first"})
+    first_reply = cluster.client.send_request(*keyed_put).expect_json()
     with DiskFaults(cluster, "node-0") as faults:
         fill_disk(faults)
         wait_for_shortage(cluster, "1 shards refuse writes")
@@ -40,6 +42,7 @@ def test_full_node_refuses_growth_but_deletes_and_restarts(start_cluster, other_
         cluster.client.delete_passage(ids.pop())
         response = send_put(cluster)
         assert response.status == 429 and b"disks of shard 0 are full" in response.body
+        assert cluster.client.send_request(*keyed_put).expect_json() == first_reply
         assert_passage_ids(cluster, ids)
     wait_until(lambda: send_put(cluster).status == 200, "a put succeeds")
     cluster.wait_for_state(lambda state: state.get("shortages") == [], "nothing waits")

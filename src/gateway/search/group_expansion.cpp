@@ -151,6 +151,21 @@ bool has_same_hits(const SearchAnswer& first, const SearchAnswer& second, bool c
          });
 }
 
+// Whether later has each hit of earlier, or a full group of better ones in its place.
+bool covers_hits(const SearchAnswer& later, const SearchAnswer& earlier, size_t hits_per_group) {
+  using Rank = std::pair<uint32_t, std::string_view>;
+  absl::flat_hash_map<ValueDigest, std::vector<Rank>> ranks_by_group;
+  for (const SearchHit& hit : later.hits) {
+    ranks_by_group[hit.collapse_key].emplace_back(hit.distance, hit.id);
+  }
+  return std::ranges::all_of(earlier.hits, [&](const SearchHit& hit) {
+    const std::vector<Rank>& ranks = ranks_by_group[hit.collapse_key];
+    const Rank rank(hit.distance, hit.id);
+    return std::ranges::find(ranks, rank) != ranks.end() ||
+           (ranks.size() >= hits_per_group && std::ranges::max(ranks) < rank);
+  });
+}
+
 // Gives search the time until deadline.
 Task<Result<SearchAnswer>> search_until(SearchService& search_service, SearchRequest search,
                                         TimePoint deadline) {
@@ -216,11 +231,23 @@ Task<Result<std::vector<SearchHit>>> expand_groups(const GatewayContext& context
   if (!repetitions) {
     co_return tl::unexpected(repetitions.error());
   }
-  for (size_t index = 0; index < repetitions->size(); ++index) {
-    const SearchAnswer& original = index + 1 == repetitions->size() ? leaders : (*members)[index];
-    if (!has_same_hits(original, (*repetitions)[index], is_divided)) {
+  if (!has_same_hits(leaders, repetitions->back(), is_divided)) {
+    co_return make_conflict();
+  }
+  // The second round may have new passages, unless a document's hits come from two searches.
+  const auto later_members = std::span(*repetitions).first(repetitions->size() - 1);
+  const bool needs_same_hits = is_divided || has_divided_document(leaders, later_members);
+  for (size_t index = 0; index < later_members.size(); ++index) {
+    if (needs_same_hits ? !has_same_hits((*members)[index], later_members[index], /*compares_versions=*/true)
+                        : !covers_hits(later_members[index], (*members)[index], request.hits_per_group)) {
       co_return make_conflict();
     }
+  }
+  if (!later_members.empty()) {
+    hits = combine_hits(leaders, later_members);
+  }
+  if (!hits) {
+    co_return make_conflict();
   }
   co_return std::move(*hits);
 }
