@@ -106,3 +106,42 @@ def test_attachment_returns_only_within_the_walls_of_its_email(
     assert "3 passages restored, of 8" in result.stdout
     directory_repository.run_command(*command, "--allow-wall-removal")
     assert list_visible_attachments() == names
+
+
+def test_nested_attachment_returns_only_within_the_walls_of_all_its_emails(
+    start_small_cluster, directory_repository, tmp_path
+):
+    cluster = start_small_cluster(shards=4)
+    email_suffixes = ["", "/middle.eml", "/middle.eml/inner.eml"]
+    draft_suffix = "/middle.eml/inner.eml/draft.txt"
+    names = ["open", "walled-0", "walled-1", "walled-2"]
+    (tmp_path / "mail").mkdir()
+    for name in names:
+        content = f"The price of {name} is 40 million."
+        for filename in ("draft.txt", "inner.eml", "middle.eml"):
+            message = EmailMessage()
+            message["Subject"] = name
+            message.set_content(f"See {filename}.")
+            message.add_attachment(content, filename=filename)
+            content = message
+        (tmp_path / "mail" / f"{name}.eml").write_bytes(content.as_bytes())
+    ids = {name: str(tmp_path / "mail" / f"{name}.eml") for name in names}
+    cluster.run_command("load", "--documents", tmp_path / "mail", "--metadata", "access=open")
+    directory_repository.create_backup(cluster)
+    for suffix in [*email_suffixes, draft_suffix]:
+        cluster.client.delete_passage(f"{ids['open']}{suffix}#0")
+    for name, suffix in zip(names[1:], email_suffixes, strict=True):
+        cluster.client.delete_passage(f"{ids[name]}{draft_suffix}#0")
+        cluster.run_command(
+            "update", "--filter", f"document={ids[name]}{suffix}", "--set", "access=restricted", "--confirm"
+        )
+    secret = create_admin_key(cluster.client, "root")
+    outsider = connect(cluster, create_key(connect(cluster, secret), "outsider"))
+    put_wall(connect(cluster, secret), "restricted", {"access": "restricted"}, deny=["key:outsider"])
+
+    result = directory_repository.run_command(
+        cluster, "restore", "--only-missing", "--api-key", secret, check=False
+    )
+    assert [name for name in names if outsider.get_passage(f"{ids[name]}{draft_suffix}#0")] == ["open"]
+    assert "4 passages restored, of 16" in result.stdout
+    assert result.returncode == 1 and "3 passages are not restored" in result.stderr

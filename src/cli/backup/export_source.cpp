@@ -63,8 +63,9 @@ Status restore_passages(GatewayClient& client, const ExportSourceOptions& option
 Status visit_export_metadata(const std::filesystem::path& directory, const BackupManifest& manifest,
                              const std::function<void(std::string_view)>& visit) {
   const auto visit_line = [&](const InputLine& line) {
-    // The load names an invalid line.
-    if (const Result<boost::json::value> passage = parse_json(line.text); passage && passage->is_object()) {
+    // The load names an invalid line. A delete, which exports before version 4 have, has no metadata.
+    if (const Result<boost::json::value> passage = parse_json(line.text);
+        passage && passage->is_object() && !passage->get_object().contains("delete")) {
       const boost::json::value* metadata = passage->get_object().if_contains("metadata");
       visit(metadata == nullptr ? "{}" : format_json(*metadata));
     }

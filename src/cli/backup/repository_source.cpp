@@ -44,14 +44,25 @@ std::string describe_backup(const BackupEntry& entry) {
 
 // The latest backup has the present walls, and all revocations.
 Status check_later_backups(const OpenedBackup& backup, const std::vector<BackupEntry>& entries) {
-  DRIFTLESS_RETURN_IF_ERROR(list_unstarted_ids(*backup.store, {kManifestPrefix}));
+  const Result<std::vector<std::string>> unstarted_ids = list_unstarted_ids(*backup.store, {kManifestPrefix});
+  DRIFTLESS_RETURN_IF_ERROR(unstarted_ids);
+  std::string_view latest_id = backup.entry.id;
   for (auto entry = entries.rbegin(); entry != entries.rend() && entry->id > backup.entry.id; ++entry) {
     if (entry->stage == BackupStage::kDamaged ||
         parse_key_lines(entry->manifest.settings().key_lines()).has_invalid_wall) {
       return make_error(ErrorCode::kConflict, "the later backup {} is damaged", entry->id);
     }
     if (entry->stage == BackupStage::kComplete) {
+      latest_id = entry->id;
       break;
+    }
+  }
+  // A prune removes a complete backup only if it keeps a later one.
+  for (auto id = unstarted_ids->rbegin(); id != unstarted_ids->rend() && *id > latest_id; ++id) {
+    const Result<BackupEntry> entry = read_backup_entry(*backup.store, *id);
+    DRIFTLESS_RETURN_IF_ERROR(entry);
+    if (entry->stage == BackupStage::kComplete || entry->stage == BackupStage::kDamaged) {
+      return make_error(ErrorCode::kConflict, "the later backup {0} lacks {1}{0}", *id, kStartPrefix);
     }
   }
   return {};

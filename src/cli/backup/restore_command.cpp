@@ -40,10 +40,14 @@ Status restore_model(GatewayClient& client, const RestoreSource& source) {
              : upgrade_space(client, source.model_bytes, /*should_wait=*/true);
 }
 
-// The cluster serves nothing from the beginning of a restore until its end. Returns whether the restore has
-// already finished.
-Result<bool> close_cluster(GatewayClient& client, const RestoreSource& source, uint64_t attempt_id,
-                           bool is_merge) {
+struct BeginReply {
+  bool is_finished = false;
+  bool has_passages = false;  // Set only with is_finished, and never by a gateway of 0.3.0.
+};
+
+// The cluster serves nothing from the beginning of a restore until its end.
+Result<BeginReply> close_cluster(GatewayClient& client, const RestoreSource& source, uint64_t attempt_id,
+                                 bool is_merge) {
   const auto send_begin = [&](uint64_t backup_id) {
     return client.send_with_retries({"POST", fmt::format("/v1/restore/begin?backup={}&attempt={}&resume={:d}",
                                                          backup_id, attempt_id, is_merge)});
@@ -53,25 +57,39 @@ Result<bool> close_cluster(GatewayClient& client, const RestoreSource& source, u
     response = send_begin(source.resumable_id);
   }
   return response.and_then([](const HttpResponse& reply) { return parse_json(reply.body); })
-      .map([](const boost::json::value& reply) { return reply.at("finished").as_bool(); });
+      .map([](const boost::json::value& reply) {
+        const boost::json::value* is_empty = reply.as_object().if_contains("empty");
+        return BeginReply{reply.at("finished").as_bool(), is_empty != nullptr && !is_empty->as_bool()};
+      });
+}
+
+// Opens the cluster again. It fails if the cluster has a passage.
+Status cancel_attempt(GatewayClient& client, uint64_t attempt_id) {
+  DRIFTLESS_RETURN_IF_ERROR(
+      client.send_with_retries({"POST", fmt::format("/v1/restore/cancel?attempt={}", attempt_id)}));
+  return {};
+}
+
+tl::unexpected<Error> make_unfinished_error(const Error& cause) {
+  return make_error(cause.code, "the restore has not finished, so run it again with --merge: {}",
+                    cause.message);
 }
 
 // Like close_cluster. An upgrade of the model waits for a split, which cannot finish in a closed cluster, so
 // the cluster is opened for the duration of such a split.
-Result<bool> begin_attempt(GatewayClient& client, const RestoreSource& source, uint64_t attempt_id,
-                           bool is_merge) {
+Result<BeginReply> begin_attempt(GatewayClient& client, const RestoreSource& source, uint64_t attempt_id,
+                                 bool is_merge) {
   while (true) {
-    Result<bool> is_finished = close_cluster(client, source, attempt_id, is_merge);
-    if (!is_finished || *is_finished) {
-      return is_finished;
+    Result<BeginReply> reply = close_cluster(client, source, attempt_id, is_merge);
+    if (!reply || reply->is_finished) {
+      return reply;
     }
     const Result<boost::json::object> state = fetch_cluster_state(client);
     DRIFTLESS_RETURN_IF_ERROR(state);
     if (state->at("space").as_string() == source.space || state->at("split").is_null()) {
-      return false;
+      return reply;
     }
-    DRIFTLESS_RETURN_IF_ERROR(
-        client.send_with_retries({"POST", fmt::format("/v1/restore/cancel?attempt={}", attempt_id)}));
+    DRIFTLESS_RETURN_IF_ERROR(cancel_attempt(client, attempt_id));
     print_diagnostic("waiting for the cluster's splits, which must precede the change of its model\n");
     DRIFTLESS_RETURN_IF_ERROR(wait_for_state(client, [](const boost::json::object& current) -> Result<bool> {
       return current.at("split").is_null();
@@ -133,13 +151,14 @@ Status run_attempt(KeyInstaller& installer, const RestoreSource& source, const R
 }
 
 // The finished restore may be an earlier one, if the interrupted command has never reached the cluster.
-Status report_finished_restore(GatewayClient& client, const RestoreSource& source) {
+Status report_finished_restore(GatewayClient& client, const RestoreSource& source, bool has_passages) {
   const Result<boost::json::value> reply =
       client.send_with_retries({"POST", "/v1/count", "{}"}).and_then([](const HttpResponse& response) {
         return parse_json(response.body);
       });
   DRIFTLESS_RETURN_IF_ERROR(reply);
-  if (source.has_passages && reply->at("count") == 0) {
+  // The count omits the passages that a wall hides from the client.
+  if (source.has_passages && !has_passages && reply->at("count") == 0) {
     return make_error(
         ErrorCode::kConflict,
         "a restore of this backup has finished, but the cluster has been emptied since: to restore "
@@ -166,11 +185,11 @@ Status restore_empty_cluster(const RestoreOptions& options, const RestoreSource&
   }
   DRIFTLESS_RETURN_IF_ERROR(installer->check_keys_installable(keys->list));
   DRIFTLESS_RETURN_IF_ERROR(source.check_filter ? source.check_filter(installer->get_client()) : Status());
-  const Result<bool> is_finished =
+  const Result<BeginReply> reply =
       begin_attempt(installer->get_client(), source, attempt_id, options.is_merge);
-  DRIFTLESS_RETURN_IF_ERROR(is_finished);
-  if (*is_finished) {
-    Status status = report_finished_restore(installer->get_client(), source);
+  DRIFTLESS_RETURN_IF_ERROR(reply);
+  if (reply->is_finished) {
+    Status status = report_finished_restore(installer->get_client(), source, reply->has_passages);
     // The restore has installed the walls, and administrators may have changed them since.
     if (status && (options.key_revival.revives_all_keys || !options.key_revival.revoked_names.empty())) {
       keys->withheld_count = 0;
@@ -180,12 +199,16 @@ Status restore_empty_cluster(const RestoreOptions& options, const RestoreSource&
     DRIFTLESS_RETURN_IF_ERROR(installer->revoke_temporary_keys());
     return status;
   }
+  // Only the reply tells the target of a restore from a cluster in use, whose declarations need not fit.
+  if (const Status status = prepare_target_schema(installer->get_client(), source); !status) {
+    return cancel_attempt(installer->get_client(), attempt_id) ? status
+                                                               : make_unfinished_error(status.error());
+  }
   const Status restored = run_attempt(*installer, source, *keys, attempt_id);
   const Status converted = restored ? installer->wait_for_wall_conversion() : Status();
   const Status revoked = installer->revoke_temporary_keys();
   if (!restored) {
-    return make_error(restored.error().code, "the restore has not finished, so run it again with --merge: {}",
-                      restored.error().message);
+    return make_unfinished_error(restored.error());
   }
   return converted ? revoked : converted;
 }

@@ -15,6 +15,10 @@ namespace driftless {
 [[nodiscard]] Status restore_schema(GatewayClient& client, const Schema& schema,
                                     const std::set<std::string>& excluded_fields = {});
 
+// Replaces the cluster's declarations that differ from the backup's. If it declares other fields too, reads
+// the whole backup, and fails if a passage does not fit one of them.
+[[nodiscard]] Status prepare_target_schema(GatewayClient& client, const RestoreSource& source);
+
 // Reads the whole backup, and prints and returns the declared fields that one of its passages does not fit.
 // Such a declaration was removed and made again during the backup.
 [[nodiscard]] Result<std::set<std::string>> find_unfit_fields(const RestoreSource& source);

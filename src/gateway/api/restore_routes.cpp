@@ -31,8 +31,11 @@ Task<Result<std::string>> serve_restore_begin(const GatewayContext& context, con
   if (!attempt) {
     co_return tl::unexpected(attempt.error());
   }
-  const Result<bool> is_finished = co_await begin_restore(context, request, *attempt);
-  co_return is_finished.map([](bool value) { return fmt::format(R"({{"finished":{}}})", value); });
+  const Result<RestoreStatus> status = co_await begin_restore(context, request, *attempt);
+  co_return status.map([](const RestoreStatus& value) {
+    return value.is_finished ? fmt::format(R"({{"finished":true,"empty":{}}})", value.is_empty)
+                             : std::string(R"({"finished":false})");
+  });
 }
 
 Result<uint64_t> parse_attempt_id(const std::string& query_string) {

@@ -60,22 +60,32 @@ void move_put(proto::RestoreBatch& restore, int index, proto::WriteBatch& batch)
 
 struct MissingDocument {
   std::string id;
-  std::vector<int> indexes;             // Of the mutations that it lacks, and that match the filter.
-  std::optional<std::string> email_id;  // Set for an attachment, and empty if its ID lacks its name.
+  std::vector<int> indexes;            // Of the mutations that it lacks, and that match the filter.
+  std::vector<std::string> email_ids;  // See list_email_ids.
   bool lacks_end = false;  // Whether it has passages, and one of those mutations follows them all.
 };
 
-std::optional<std::string> find_email_id(std::string_view document_id, std::string_view metadata) {
+// Returns the IDs of the e-mails that contain an attachment, from the outermost one. An attachment whose ID
+// lacks its name, or that is nested deeper than kLastPassIndex, gets one empty ID, which no document has.
+std::vector<std::string> list_email_ids(std::string_view document_id, std::string_view metadata) {
   if (metadata.find(kAttachmentField) == std::string_view::npos) {
-    return std::nullopt;
+    return {};
   }
   const boost::json::value name = parse_metadata(metadata)[kAttachmentField];
   if (!name.is_string()) {
-    return std::nullopt;
+    return {};
   }
   const std::string suffix = '/' + std::string(name.get_string());
-  return std::string(document_id.ends_with(suffix) ? document_id.substr(0, document_id.size() - suffix.size())
-                                                   : "");
+  if (!document_id.ends_with(suffix) ||
+      std::cmp_greater(std::ranges::count(suffix, '/'), AttachmentRules::kLastPassIndex)) {
+    return {""};
+  }
+  std::vector<std::string> ids;
+  for (size_t end_offset = document_id.size() - suffix.size(); end_offset != std::string_view::npos;
+       end_offset = document_id.find('/', end_offset + 1)) {
+    ids.emplace_back(document_id.substr(0, end_offset));
+  }
+  return ids;
 }
 
 // Returns the documents that this pass may complete, and counts the missing passages of the others.
@@ -98,11 +108,11 @@ std::vector<MissingDocument> list_missing_documents(const proto::RestoreBatch& r
     if (document.indexes.empty()) {
       continue;
     }
-    document.email_id = find_email_id(id, restore.batch().mutations(indexes.front()).metadata());
-    if (attachments.is_second_pass && !document.email_id) {
+    document.email_ids = list_email_ids(id, restore.batch().mutations(indexes.front()).metadata());
+    if (document.email_ids.size() < attachments.pass_index) {
       continue;
     }
-    if (!attachments.is_second_pass && document.email_id && attachments.wall_guard != nullptr) {
+    if (document.email_ids.size() > attachments.pass_index && attachments.wall_guard != nullptr) {
       counts.deferred += document.indexes.size();
     } else if (is_document_unchanged(restore.batch(), indexes, state)) {
       documents.push_back(std::move(document));
@@ -137,18 +147,17 @@ Task<DocumentStates> read_email_states(const GatewayContext& context,
                                        const std::string& request_id) {
   std::set<std::string> ids;
   for (const MissingDocument& document : documents) {
-    if (document.email_id && !document.email_id->empty()) {
-      ids.insert(*document.email_id);
-    }
+    ids.insert(document.email_ids.begin(), document.email_ids.end());
   }
+  ids.erase("");
   return ids.empty() ? make_ready_task(DocumentStates())
                      : read_document_states(context, {ids.begin(), ids.end()}, request_id);
 }
 
 // A missing e-mail may have been deleted behind a wall.
 bool may_leave_email_walls(const proto::WriteBatch& backup, const MissingDocument& document,
-                           const DocumentStates& emails, WallGuard& guard) {
-  const auto email = emails.documents.find(*document.email_id);
+                           const std::string& email_id, const DocumentStates& emails, WallGuard& guard) {
+  const auto email = emails.documents.find(email_id);
   if (email == emails.documents.end() || email->second.metadata().empty() ||
       email->second.has_more_metadata()) {
     return true;
@@ -212,7 +221,7 @@ Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& conte
                                                      AttachmentRules attachments,
                                                      ClientConnection connection) {
   BatchContents contents = group_passages(restore.batch());
-  if (attachments.is_second_pass) {
+  if (attachments.pass_index != 0) {
     contents.plain_passages.clear();
   }
   std::vector<std::string> document_ids;
@@ -257,8 +266,10 @@ Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& conte
   counts.withheld = co_await run_work(&context.workers, [&] {
     uint64_t withheld_count = 0;
     for (const MissingDocument& document : documents) {
-      if (document.email_id && attachments.wall_guard != nullptr &&
-          may_leave_email_walls(restore.batch(), document, emails, *attachments.wall_guard)) {
+      const auto may_leave_walls = [&](const std::string& email_id) {
+        return may_leave_email_walls(restore.batch(), document, email_id, emails, *attachments.wall_guard);
+      };
+      if (attachments.wall_guard != nullptr && std::ranges::any_of(document.email_ids, may_leave_walls)) {
         withheld_count += document.indexes.size();
       } else {
         add_missing_document(restore, document, states.documents.at(document.id), batch);

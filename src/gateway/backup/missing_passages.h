@@ -17,17 +17,20 @@ struct RestoreCounts {
   uint64_t withheld = 0;
   // Likewise, because the schema refuses their documents, or those exceed what one write can hold.
   uint64_t refused = 0;
-  // Missing ones that the second pass of AttachmentRules decides.
+  // Missing ones that a later pass of AttachmentRules decides.
   uint64_t deferred = 0;
 
   RestoreCounts& operator+=(const RestoreCounts& other);
 };
 
-// An attachment returns only within the walls of its e-mail, which may be missing too. So the first pass over
-// a backup defers the attachments, and a second one restores only those.
+// An attachment returns only within the walls of all e-mails that contain it, which may be missing too. So
+// pass N over a backup restores the documents that N e-mails contain, and defers the deeper ones.
 struct AttachmentRules {
+  // Exceeds the nesting that `load` accepts, and bounds the passes for metadata that a client has written.
+  static constexpr size_t kLastPassIndex = 32;
+
   WallGuard* wall_guard = nullptr;  // Null if no wall has to be kept.
-  bool is_second_pass = false;
+  size_t pass_index = 0;
 };
 
 // restore has whole documents. A document gets its missing passages atomically, and only if all its present

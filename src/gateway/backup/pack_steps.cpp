@@ -38,19 +38,21 @@ bool is_backup_of_this_cluster(const RepositoryAccess& access, const BackupEntry
          access.context.topology_source.get_topology().value()->view->settings.cluster_id();
 }
 
-// A restore of missing passages reads the backup a second time if it has deferred an attachment, whose e-mail
-// may be in any pack. The number that the client gets is stage * pack_count + pack.
+// A restore of missing passages reads the backup again if it has deferred an attachment, whose e-mails may be
+// in any pack. The number that the client gets is (2 * pass_index + has_deferral) * pack_count + pack, so the
+// end of a pass with a deferral is the start of the next pass.
 struct PackCursor {
-  enum Stage : uint8_t { kFirstPass, kFirstPassWithDeferral, kAttachmentPass, kStageCount };
-
   static PackCursor decode_number(size_t number, size_t pack_count) {
-    const Stage stage = number <= pack_count      ? kFirstPass
-                        : number < 2 * pack_count ? kFirstPassWithDeferral
-                                                  : kAttachmentPass;
-    return {stage, number - stage * pack_count};
+    if (pack_count == 0) {
+      return {.pack = number};
+    }
+    const size_t offset = number % (2 * pack_count);
+    const bool has_deferral = offset > pack_count;
+    return {number / (2 * pack_count), has_deferral, has_deferral ? offset - pack_count : offset};
   }
 
-  Stage stage = kFirstPass;
+  size_t pass_index = 0;
+  bool has_deferral = false;
   size_t pack = 0;
 };
 
@@ -88,13 +90,14 @@ class PackRun {
   Task<Result<json::object>> process_packs(size_t cursor_number) {
     const size_t pack_count = positions_.size();
     const PackCursor start = PackCursor::decode_number(cursor_number, pack_count);
-    if (start.pack > pack_count || (start.stage != PackCursor::kFirstPass &&
-                                    step_.purpose != proto::BackupPackRequest::RESTORE_MISSING)) {
+    const size_t max_pass_index =
+        step_.purpose == proto::BackupPackRequest::RESTORE_MISSING ? AttachmentRules::kLastPassIndex : 0;
+    if (cursor_number > (2 * max_pass_index + 1) * pack_count) {
       co_return make_error(ErrorCode::kInvalidArgument, "cursor is {}, but the backup has {} packs",
                            cursor_number, pack_count);
     }
     const size_t first_pack = start.pack;
-    is_attachment_pass_ = start.stage == PackCursor::kAttachmentPass;
+    pass_index_ = start.pass_index;
     next_pack_ = first_pack;
     const size_t concurrency = std::clamp<size_t>(kPackCountPerNode * addresses_.size(), 1,
                                                   step_.purpose == proto::BackupPackRequest::RESTORE_MISSING
@@ -119,12 +122,9 @@ class PackRun {
     if (cursor == first_pack && !status) {
       co_return tl::unexpected(status.error());
     }
-    const PackCursor::Stage stage = start.stage == PackCursor::kFirstPass && counts.deferred != 0
-                                        ? PackCursor::kFirstPassWithDeferral
-                                        : start.stage;
-    const size_t end_number =
-        (stage == PackCursor::kFirstPass ? 1 : size_t{PackCursor::kStageCount}) * pack_count;
-    cursor += stage * pack_count;
+    const bool has_deferral = start.has_deferral || counts.deferred != 0;
+    const size_t end_number = (2 * pass_index_ + (has_deferral ? 3 : 1)) * pack_count;
+    cursor += (2 * pass_index_ + (has_deferral ? 1 : 0)) * pack_count;
     co_return json::object{
         {"backup", backup_id_},      {"finished", cursor == end_number}, {"cursor", cursor},
         {"pack_count", end_number},  {"matched", counts.matched},        {"restored", counts.restored},
@@ -155,10 +155,10 @@ class PackRun {
       co_return tl::unexpected(response.error());
     }
     RestoreCounts counts;
-    if (!is_attachment_pass_) {
+    if (pass_index_ == 0) {
       counts = {.matched = response->matched_count(), .refused = response->oversized_count()};
     }
-    const AttachmentRules attachments{step_.wall_guard.get(), is_attachment_pass_};
+    const AttachmentRules attachments{step_.wall_guard.get(), pass_index_};
     proto::MissingRestore conditions;
     conditions.set_may_remove_walls(step_.may_remove_walls);
     if (is_own_backup_) {
@@ -225,7 +225,7 @@ class PackRun {
   bool has_failed_ = false;
   bool has_match_ = false;
   bool stops_at_match_ = false;
-  bool is_attachment_pass_ = false;
+  size_t pass_index_ = 0;
   std::map<size_t, RestoreCounts> counts_;  // By the position of each finished pack.
 };
 

@@ -57,8 +57,8 @@ uint64_t select_restore_id(const ShardStates& shards, const RestoreAttempt& atte
 
 }  // namespace
 
-Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest& request,
-                                 RestoreAttempt attempt) {
+Task<Result<RestoreStatus>> begin_restore(const GatewayContext& context, const ApiRequest& request,
+                                          RestoreAttempt attempt) {
   const Result<ShardStates> shards = co_await read_shard_states(context);
   if (!shards) {
     co_return tl::unexpected(shards.error());
@@ -75,7 +75,9 @@ Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest
   });
   if (is_written) {
     const Status status = co_await finish_remaining_shards(context, request, *shards, restore.restore_id());
-    co_return status.map([] { return true; });
+    const bool is_empty = std::ranges::all_of(
+        *shards, [](const proto::ShardStateResponse& shard) { return shard.state().passage_count() == 0; });
+    co_return status.map([&] { return RestoreStatus{.is_finished = true, .is_empty = is_empty}; });
   }
 
   // The shards check this again. Checking first keeps the empty shards of a cluster in use open.
@@ -90,7 +92,7 @@ Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest
     const Status cancellation = co_await commit_stage(context, request, restore, proto::RestoreState::NONE);
     status = cancellation ? status : cancellation;
   }
-  co_return status.map([] { return false; });
+  co_return status.map([] { return RestoreStatus(); });
 }
 
 Task<Result<uint64_t>> read_restore_progress(const GatewayContext& context) {

@@ -13,10 +13,15 @@ struct RestoreAttempt {
   bool is_resumption = false;
 };
 
-// Begins a restore in an empty cluster, or takes over the unfinished one of the same backup. Returns whether
-// the restore is finished. If not, all shards accept only this attempt's writes.
-Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest& request,
-                                 RestoreAttempt attempt);
+struct RestoreStatus {
+  bool is_finished = false;
+  bool is_empty = false;  // Set only with is_finished. It also considers the passages that walls hide.
+};
+
+// Begins a restore in an empty cluster, or takes over the unfinished one of the same backup. Unless the
+// restore is finished, all shards then accept only this attempt's writes.
+Task<Result<RestoreStatus>> begin_restore(const GatewayContext& context, const ApiRequest& request,
+                                          RestoreAttempt attempt);
 
 // Returns RestoreState.restored_pack_count.
 Task<Result<uint64_t>> read_restore_progress(const GatewayContext& context);
