@@ -103,6 +103,8 @@ void Coordinator::advance_time(Duration elapsed, uint64_t unix_time_ms) {
       }
     }
   }
+  // An upgrade pauses and resumes with a node's resources, which changes no route.
+  are_grants_stale_ |= has_repair_demand_ && model_.cluster.is_target_published();
   has_unplanned_changes_ = true;
 }
 

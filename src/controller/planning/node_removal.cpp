@@ -1,5 +1,7 @@
 #include "controller/planning/node_removal.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "controller/planning/node_capacity.h"
@@ -30,17 +32,74 @@ Status check_remaining_zones(const ClusterModel& model, const std::string& drain
   return {};
 }
 
-// Whether the zone rule lets a running node take over the drained node's replica.
-bool has_destination(const ClusterModel& model, const NodeTable& table, const ShardState& shard,
-                     const std::string& drained_node) {
+// Returns the nodes, running or not, that the zone rule lets take over the drained node's replica.
+std::vector<std::string> list_destinations(const ClusterModel& model, const NodeTable& table,
+                                           const ShardState& shard, const std::string& drained_node) {
   const ReplicaSet replicas = table.list_indexes(shard.record->desired_nodes());
   const NodeIndex source = table.get_index(drained_node);
-  return std::ranges::count(replicas, source) == 0 ||
-         std::ranges::any_of(model.members, [&](const auto& entry) {
-           const MemberState& state = entry.second;
-           return state.record && !state.record->is_draining() && state.member.is_alive() &&
-                  table.get_rule().can_replace(replicas, source, table.get_index(entry.first));
-         });
+  std::vector<std::string> destinations;
+  for (const auto& [name, state] : model.members) {
+    if (name != drained_node && state.record && !state.record->is_draining() &&
+        table.get_rule().can_replace(replicas, source, table.get_index(name))) {
+      destinations.push_back(name);
+    }
+  }
+  return destinations;
+}
+
+bool is_desired_on(const ShardState& shard, const std::string& node) {
+  return shard.record && std::ranges::count(shard.record->desired_nodes(), node) != 0;
+}
+
+// Fails if the replicas that have the same possible destinations do not fit on those together.
+Status check_destination_room(const ClusterModel& model, const NodeCapacity& capacity,
+                              const std::string& drained_node) {
+  const NodeTable table(model);
+  std::map<std::vector<std::string>, Footprint> footprints;
+  for (const ShardState& shard : model.list_shards()) {
+    if (is_desired_on(shard, drained_node)) {
+      footprints[list_destinations(model, table, shard, drained_node)] +=
+          capacity.get_footprint(shard.get_id());
+    }
+  }
+  for (const auto& [destinations, footprint] : footprints) {
+    Footprint total_room;
+    for (const std::string& name : destinations) {
+      const Footprint room = capacity.get_room(name);
+      total_room += {std::max<int64_t>(0, room.disk_bytes), std::max<int64_t>(0, room.memory_bytes)};
+    }
+    if (!destinations.empty() && !footprint.fits_in(total_room)) {
+      return make_error(ErrorCode::kConflict,
+                        "the nodes lack {} for replicas of {} that only {} can take: add a node first",
+                        format_footprint(footprint.compute_shortage(total_room)), drained_node,
+                        fmt::format("{}", fmt::join(destinations, ", ")));
+    }
+  }
+  return {};
+}
+
+// Returns why no running node can take over the drained node's replica, or an empty string.
+std::string describe_missing_destination(const ClusterModel& model, const NodeTable& table,
+                                         const NodeCapacity& capacity, const ShardState& shard,
+                                         const std::string& drained_node) {
+  if (!is_desired_on(shard, drained_node)) {
+    return {};
+  }
+  std::vector<std::string> destinations = list_destinations(model, table, shard, drained_node);
+  std::erase_if(destinations, [&](const std::string& name) { return !model.is_alive(name); });
+  if (destinations.empty()) {
+    return fmt::format("no running node is in a zone that may take its replica of shard {}",
+                       shard.route.shard());
+  }
+  const Footprint footprint = capacity.get_footprint(shard.get_id());
+  if (std::ranges::any_of(destinations, [&](const std::string& name) {
+        return footprint.fits_in(capacity.get_room(name));
+      })) {
+    return {};
+  }
+  return fmt::format("no node has room for its replica of shard {}: {} lacks {}", shard.route.shard(),
+                     destinations.front(),
+                     format_footprint(footprint.compute_shortage(capacity.get_room(destinations.front()))));
 }
 
 Status check_remaining_nodes(const ClusterModel& model, const std::string& drained_node) {
@@ -149,7 +208,9 @@ Result<Decision> plan_drain(const ClusterModel& model, const std::string& node, 
   }
   // The replicas of a dead node move in any case.
   if (is_draining && (*state)->member.is_alive() && !(*state)->record->is_draining()) {
-    DRIFTLESS_RETURN_IF_ERROR(NodeCapacity(model).check_drain(node));
+    const NodeCapacity capacity(model);
+    DRIFTLESS_RETURN_IF_ERROR(capacity.check_drain(node));
+    DRIFTLESS_RETURN_IF_ERROR(check_destination_room(model, capacity, node));
   }
   Decision decision{
       .log_lines = {fmt::format("{} is {}", node, is_draining ? "draining" : "no longer draining")}};
@@ -163,6 +224,7 @@ std::string describe_blocked_drain(const ClusterModel& model, const std::string&
     return status.error().message;
   }
   const NodeTable table(model);
+  const NodeCapacity capacity(model);
   for (const ShardState& shard : model.list_shards()) {
     if (std::ranges::count(shard.route.replicas(), node, &proto::ReplicaRoute::node) == 0) {
       continue;
@@ -170,9 +232,9 @@ std::string describe_blocked_drain(const ClusterModel& model, const std::string&
     if (!shard.has_serving_majority()) {
       return fmt::format("shard {} has no serving majority", shard.route.shard());
     }
-    if (!has_destination(model, table, shard, node)) {
-      return fmt::format("no running node is in a zone that may take its replica of shard {}",
-                         shard.route.shard());
+    if (std::string reason = describe_missing_destination(model, table, capacity, shard, node);
+        !reason.empty()) {
+      return reason;
     }
     for (const std::string& destination : list_incoming_nodes(*shard.record)) {
       if (const auto state = model.find_node(destination);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "membership/node_resources.h"
+
 namespace driftless {
 namespace {
 
@@ -11,7 +13,18 @@ struct Candidate {
   bool is_running = false;
   // False for a serving replica of a shard that has no searchable one.
   bool is_deferrable = false;
+  bool is_paused = false;
 };
+
+// True if only the target space of an upgrade needs the repair, and the node lacks the room to build it.
+bool is_repair_paused(const ClusterModel& model, const std::string& node,
+                      const proto::ReplicaStatus& status) {
+  const proto::NodeResources& resources = model.members.at(node).resources;
+  return model.cluster.is_target_published() &&
+         (get_upgrade_disk_shortage_bytes(resources) > 0 ||
+          get_upgrade_memory_shortage_bytes(resources) > 0) &&
+         is_verified(find_space_report(status.vectors().spaces(), model.cluster.spaces().active().space()));
+}
 
 std::vector<Candidate> list_candidates(const ClusterModel& model) {
   std::vector<Candidate> candidates;
@@ -20,7 +33,12 @@ std::vector<Candidate> list_candidates(const ClusterModel& model) {
     const bool is_covered = std::ranges::any_of(state.route.replicas(), is_searchable);
     for (const proto::ReplicaRoute& replica : state.route.replicas()) {
       const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard);
-      if (status != nullptr && status->vectors().needs_repair_grant()) {
+      if (status == nullptr || !status->vectors().needs_repair_grant()) {
+        continue;
+      }
+      if (is_repair_paused(model, replica.node(), *status)) {
+        candidates.push_back({.grant = {shard, replica.node()}, .is_deferrable = true, .is_paused = true});
+      } else {
         // The reported state carries a repair over from the previous controller.
         const bool is_running = state.repair_grants.contains(replica.node()) ||
                                 (state.repair_grants.empty() && replica.state() == proto::REPLICA_REPAIRING);
@@ -50,7 +68,7 @@ std::set<RepairGrant> choose_repair_grants(const ClusterModel& model, std::optio
   std::map<std::string, size_t> node_grant_counts;
   const auto compute_rank = [&](const Candidate& candidate) {
     const bool is_helper = !candidate.is_deferrable && granted_shards.contains(candidate.grant.shard);
-    return std::tuple(candidate.is_deferrable, is_helper, !candidate.is_running,
+    return std::tuple(candidate.is_paused, candidate.is_deferrable, is_helper, !candidate.is_running,
                       node_grant_counts[candidate.grant.node]);
   };
   while (grants.size() < grant_count) {

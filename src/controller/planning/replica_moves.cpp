@@ -58,6 +58,14 @@ ShardCondition get_shard_condition(const ClusterModel& model, const NodeTable& n
   return condition;
 }
 
+// Returns the parent of the next split, if that lacks room and no running split will free some.
+std::optional<ShardId> find_blocked_split(const ClusterModel& model, const NodeCapacity& capacity) {
+  const ShardId parent{model.shard_map.get_split_counts().started};
+  const bool is_blocked =
+      is_splitting(model) && !model.shard_map.has_unfinished_split() && !capacity.check_split(parent);
+  return is_blocked ? std::optional(parent) : std::nullopt;
+}
+
 std::string describe_move(const ClusterModel& model, const NodeTable& nodes, const MoveInput& input,
                           const ReplicaMove& move) {
   if (move.source == move.destination) {
@@ -90,10 +98,19 @@ Decision ReplicaMovePlanner::plan_replica_moves(const ClusterModel& model) {
   }
   const std::span<const ShardId> shards = model.shard_map.get_shards();
   const NodeTable nodes(model);
-  const NodeCapacity capacity(model);
+  NodeCapacity capacity(model);
+  const std::optional<ShardId> blocked_parent = find_blocked_split(model, capacity);
   MoveInput input;
   for (const std::string& name : nodes.get_names()) {
     input.nodes.push_back(get_node_condition(model, name, rebuild_timeout_));
+  }
+  // Balancing must not take the room that the split waits for. A rebuild may.
+  if (blocked_parent && std::ranges::all_of(input.nodes, [](NodeCondition condition) {
+        return condition == NodeCondition::kEligible;
+      })) {
+    capacity.reserve_split(*blocked_parent);
+  }
+  for (const std::string& name : nodes.get_names()) {
     input.rooms.push_back(capacity.get_room(name));
   }
   for (const ShardId id : shards) {
@@ -105,7 +122,8 @@ Decision ReplicaMovePlanner::plan_replica_moves(const ClusterModel& model) {
   const std::vector<NodeIndex> target_nodes = list_target_nodes(input);
   const size_t shard_count = shards.size();
   // The shards have unequal sizes meanwhile, so balancing their counts would move replicas back and forth.
-  if (is_splitting(model)) {
+  // But a split that lacks room needs the moves to added nodes.
+  if (is_splitting(model) && !blocked_parent) {
     target_inputs_ = {};
     target_.reset();
   } else if (const auto inputs = std::tie(nodes.get_names(), nodes.get_zones(), target_nodes, shard_count);

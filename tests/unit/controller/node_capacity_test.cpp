@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/planning/node_removal.h"
+#include "controller/planning/shard_splits.h"
 #include "controller/planning/upgrade_plan.h"
 #include "unit/controller/coordinator_harness.h"
 
@@ -105,6 +106,46 @@ TEST_F(NodeCapacityTest, refuses_drain_and_upgrade_that_do_not_fit) {
   EXPECT_THAT(start_upgrade(), HasSubstr("551 MiB of memory"));
   resize_nodes({});
   EXPECT_EQ(start_upgrade(), "");
+}
+
+TEST_F(NodeCapacityTest, refuses_drain_whose_only_destination_lacks_room) {
+  // node-3 must take three replicas. It has room for none with 20 GiB, and for one with 22 GiB.
+  for (const uint64_t disk_gib : {20, 22}) {
+    sizes_["node-3"].disk_gib = disk_gib;
+    cluster_.run_for(std::chrono::seconds(1));
+    EXPECT_THAT(cluster_.run_command(plan_drain, "node-0", true), HasSubstr("only node-3 can take"));
+  }
+  sizes_["node-3"].disk_gib = 26;
+  cluster_.run_for(std::chrono::seconds(1));
+  ASSERT_EQ(cluster_.run_command(plan_drain, "node-0", true), "");
+  cluster_.run_for(std::chrono::seconds(20));
+  EXPECT_EQ(count_replicas("node-0"), 0);
+}
+
+TEST_F(NodeCapacityTest, drain_that_runs_out_of_room_has_a_blocked_reason) {
+  ASSERT_EQ(cluster_.run_command(plan_drain, "node-0", true), "");
+  sizes_["node-3"].disk_gib = 20;
+  cluster_.run_for(std::chrono::seconds(20));
+  EXPECT_EQ(count_replicas("node-0"), 3);
+  EXPECT_THAT(cluster_.get_state().at_pointer("/nodes/0/blocked_reason").as_string().c_str(),
+              HasSubstr("node-3 lacks 1.6 GiB of disk space"));
+  resize_nodes({});
+  cluster_.run_for(std::chrono::seconds(20));
+  EXPECT_EQ(count_replicas("node-0"), 0);
+}
+
+TEST_F(NodeCapacityTest, split_that_waits_for_room_continues_on_added_nodes) {
+  ASSERT_EQ(cluster_.run_command(plan_split_target, 13U), "");
+  resize_nodes({.disk_gib = 20});
+  cluster_.run_for(std::chrono::seconds(5));
+  ASSERT_THAT(cluster_.coordinator->list_shortages(), Contains(HasSubstr("for the children of shard 0")));
+  for (const char* node : {"node-4", "node-5"}) {
+    cluster_.start_member(node);
+    report_resources(node);
+  }
+  cluster_.run_for(std::chrono::seconds(60));
+  EXPECT_FALSE(is_splitting(cluster_.coordinator->get_model()));
+  EXPECT_GT(count_replicas("node-4"), 0);
 }
 
 TEST_F(NodeCapacityTest, refuses_writes_only_while_no_majority_has_space) {

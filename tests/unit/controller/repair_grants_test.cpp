@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/planning/upgrade_plan.h"
 #include "unit/controller/coordinator_harness.h"
 
 namespace driftless {
@@ -81,6 +82,33 @@ TEST_F(RepairGrantsTest, keeps_running_repairs_through_new_damage_and_new_tenure
   EXPECT_EQ(collect_grants(), running);
   cluster.start_tenure();
   EXPECT_EQ(collect_grants(), running);
+}
+
+TEST_F(RepairGrantsTest, paused_upgrade_yields_its_grants_until_it_resumes) {
+  proto::ModelReference target;
+  target.set_space(kReferenceSpace + 1);
+  ASSERT_EQ(cluster.run_command(plan_upgrade_start, target), "");
+  uint64_t free_bytes = 100 << 20;  // Between the reserve and twice the reserve.
+  // Only the target space of node-2's replicas needs repairs.
+  cluster.members.at("node-2").edit_report = [&](proto::MemberReport& report) {
+    report.mutable_resources()->set_disk_size_bytes(1 << 30);
+    report.mutable_resources()->set_disk_free_bytes(free_bytes);
+    for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
+      status.mutable_vectors()->set_needs_repair_grant(true);
+      for (proto::SpaceReport& space : *status.mutable_vectors()->mutable_spaces()) {
+        space.set_state(space.space() == kReferenceSpace ? proto::REPLICA_VERIFIED
+                                                         : proto::REPLICA_REPAIRING);
+      }
+    }
+  };
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.coordinator->get_model().cluster.is_target_published());
+  damaged = {{ShardId{5}, "node-0"}, {ShardId{6}, "node-0"}, {ShardId{7}, "node-1"}};
+  EXPECT_EQ(collect_grants(), damaged);
+  free_bytes = 1 << 29;
+  damaged.clear();
+  EXPECT_THAT(collect_grants(), testing::AllOf(testing::SizeIs(3),
+                                               testing::Each(testing::Field(&RepairGrant::node, "node-2"))));
 }
 
 TEST_F(RepairGrantsTest, finishes_storm_within_limit) {
