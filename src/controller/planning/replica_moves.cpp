@@ -1,6 +1,7 @@
 #include "controller/planning/replica_moves.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "controller/planning/auxiliary_placement.h"
 #include "controller/planning/node_capacity.h"
@@ -58,12 +59,43 @@ ShardCondition get_shard_condition(const ClusterModel& model, const NodeTable& n
   return condition;
 }
 
-// Returns the parent of the next split, if that lacks room and no running split will free some.
-std::optional<ShardId> find_blocked_split(const ClusterModel& model, const NodeCapacity& capacity) {
+// Returns the index in `input` of the next split's parent, if that lacks room, no running split will free
+// some, and no rebuild or drain needs the room first.
+std::optional<size_t> find_blocked_split(const ClusterModel& model, const NodeCapacity& capacity,
+                                         const MoveInput& input) {
   const ShardId parent{model.shard_map.get_split_counts().started};
-  const bool is_blocked =
-      is_splitting(model) && !model.shard_map.has_unfinished_split() && !capacity.check_split(parent);
-  return is_blocked ? std::optional(parent) : std::nullopt;
+  const auto is_eligible = [&](NodeIndex node) { return input.nodes[node] == NodeCondition::kEligible; };
+  if (!is_splitting(model) || model.shard_map.has_unfinished_split() || capacity.check_split(parent) ||
+      !std::ranges::all_of(input.placement, [&](const ReplicaSet& replicas) {
+        return std::ranges::all_of(replicas, is_eligible);
+      })) {
+    return std::nullopt;
+  }
+  const std::span<const ShardId> shards = model.shard_map.get_shards();
+  return std::ranges::find(shards, parent) - shards.begin();
+}
+
+// Returns a move of the parent's replica from a node that lacks room for its children to one with room for
+// all three. input.rooms excludes the children on the parent's nodes.
+std::optional<ReplicaMove> plan_parent_move(const ZoneRule& rule, const MoveInput& input, size_t parent) {
+  const Footprint footprint = input.shards[parent].footprint;
+  Footprint split_footprint = footprint;
+  split_footprint += footprint;
+  ReplicaSet replicas = input.placement[parent];
+  for (NodeIndex& node : replicas) {
+    Footprint room = input.rooms[node];
+    room += footprint;
+    for (NodeIndex destination = 0; !footprint.fits_in(room) && destination < input.nodes.size();
+         ++destination) {
+      if (input.nodes[destination] == NodeCondition::kEligible &&
+          rule.can_replace(replicas, node, destination) &&
+          split_footprint.fits_in(input.rooms[destination])) {
+        const NodeIndex source = std::exchange(node, destination);
+        return ReplicaMove{parent, source, destination, replicas};
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 std::string describe_move(const ClusterModel& model, const NodeTable& nodes, const MoveInput& input,
@@ -98,19 +130,10 @@ Decision ReplicaMovePlanner::plan_replica_moves(const ClusterModel& model) {
   }
   const std::span<const ShardId> shards = model.shard_map.get_shards();
   const NodeTable nodes(model);
-  NodeCapacity capacity(model);
-  const std::optional<ShardId> blocked_parent = find_blocked_split(model, capacity);
+  const NodeCapacity capacity(model);
   MoveInput input;
   for (const std::string& name : nodes.get_names()) {
     input.nodes.push_back(get_node_condition(model, name, rebuild_timeout_));
-  }
-  // Balancing must not take the room that the split waits for. A rebuild may.
-  if (blocked_parent && std::ranges::all_of(input.nodes, [](NodeCondition condition) {
-        return condition == NodeCondition::kEligible;
-      })) {
-    capacity.reserve_split(*blocked_parent);
-  }
-  for (const std::string& name : nodes.get_names()) {
     input.rooms.push_back(capacity.get_room(name));
   }
   for (const ShardId id : shards) {
@@ -118,6 +141,15 @@ Decision ReplicaMovePlanner::plan_replica_moves(const ClusterModel& model) {
     input.placement.push_back(nodes.list_indexes(shard.record->desired_nodes()));
     input.shards.push_back(get_shard_condition(model, nodes, shard, rebuild_timeout_));
     input.shards.back().footprint = capacity.get_footprint(id);
+  }
+  const bool are_shards_converged = std::ranges::all_of(input.shards, &ShardCondition::is_converged);
+  const std::optional<size_t> blocked_parent = find_blocked_split(model, capacity, input);
+  if (blocked_parent) {
+    // Balancing must neither take the room that the split waits for, nor undo a move of its parent.
+    for (const NodeIndex node : input.placement[*blocked_parent]) {
+      input.rooms[node] -= input.shards[*blocked_parent].footprint;
+    }
+    input.shards[*blocked_parent].is_converged = false;
   }
   const std::vector<NodeIndex> target_nodes = list_target_nodes(input);
   const size_t shard_count = shards.size();
@@ -132,7 +164,12 @@ Decision ReplicaMovePlanner::plan_replica_moves(const ClusterModel& model) {
     target_ = plan_target_placement(nodes.get_rule(), target_nodes, input.placement);
   }
 
-  const MovePlan plan = plan_moves(nodes.get_rule(), input, target_, Decision::kMaxRecordCount);
+  MovePlan plan = plan_moves(nodes.get_rule(), input, target_, Decision::kMaxRecordCount);
+  if (blocked_parent && are_shards_converged && plan.moves.empty()) {
+    if (std::optional<ReplicaMove> move = plan_parent_move(nodes.get_rule(), input, *blocked_parent)) {
+      plan.moves.push_back(std::move(*move));
+    }
+  }
   if (!plan.blocked_moves.empty()) {
     const BlockedMove& move = plan.blocked_moves.front();
     shortage_ = fmt::format("{} replicas wait for a node with room: {} lacks {} for shard {}",

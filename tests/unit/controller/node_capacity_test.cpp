@@ -148,6 +148,30 @@ TEST_F(NodeCapacityTest, split_that_waits_for_room_continues_on_added_nodes) {
   EXPECT_GT(count_replicas("node-4"), 0);
 }
 
+TEST_F(NodeCapacityTest, split_moves_its_parent_off_a_full_node_of_a_balanced_cluster) {
+  const std::string full_node = cluster_.get_route(0).primary();
+  ASSERT_EQ(cluster_.run_command(plan_split_target, 13U), "");
+  sizes_[full_node].disk_gib = 20;
+  cluster_.run_for(std::chrono::seconds(60));
+  EXPECT_FALSE(is_splitting(cluster_.coordinator->get_model()));
+  const size_t transaction_count = cluster_.transaction_count;
+  cluster_.run_for(std::chrono::seconds(20));
+  EXPECT_EQ(cluster_.transaction_count, transaction_count);
+}
+
+TEST_F(NodeCapacityTest, split_that_cannot_fit_stops_moving_replicas) {
+  ASSERT_EQ(cluster_.run_command(plan_split_target, 13U), "");
+  resize_nodes({.disk_gib = 20});
+  cluster_.start_member("node-4");
+  sizes_["node-4"].disk_gib = 6;
+  report_resources("node-4");
+  cluster_.run_for(std::chrono::seconds(60));
+  const size_t transaction_count = cluster_.transaction_count;
+  cluster_.run_for(std::chrono::seconds(20));
+  EXPECT_EQ(cluster_.transaction_count, transaction_count);
+  EXPECT_THAT(cluster_.coordinator->list_shortages(), Contains(HasSubstr("for the children of shard 0")));
+}
+
 TEST_F(NodeCapacityTest, refuses_writes_only_while_no_majority_has_space) {
   const auto count_full_shards = [&] {
     cluster_.run_for(std::chrono::seconds(1));
