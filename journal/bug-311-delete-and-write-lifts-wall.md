@@ -7,7 +7,7 @@ outside its wall.
 
 **Cause.** A write was compared only with the stored passage, and a delete removed that.
 
-**Fix.** Each delete, by filter too, leaves a 32-bit hash of each wall field, and a write of that ID must repeat the values or have permission. Within one
+**Fix.** Each delete, by filter too, leaves a 32-bit hash of each wall field of each passage ([bug 950](bug-950-put-ends-protection-of-deleted-siblings.md)), and a write of that ID must repeat the values or have permission. Within one
 batch the values are still known, so the walls themselves are tested. A sync's deletes leave nothing, since it has checked for later walls.
 A file with other bytes is exempt. The first version refused it too, which broke the documented remedy for a file that has taken a walled one's name.
 

@@ -53,29 +53,43 @@ std::set<uint64_t> decode_wall_entries(std::string_view record) {
   return entries;
 }
 
+std::string encode_wall_entries(const std::set<uint64_t>& entries) {
+  std::string record;
+  for (const uint64_t entry : entries) {
+    const uint64_t big_endian_entry = boost::endian::native_to_big(entry);
+    record.append(reinterpret_cast<const char*>(&big_endian_entry), sizeof(big_endian_entry));
+  }
+  return record;
+}
+
 }  // namespace
 
-std::string add_deleted_wall_values(std::string_view record, const WallFields& fields,
-                                    std::string_view routing_key, std::string_view metadata) {
+std::string hash_deleted_wall_values(const WallFields& fields, std::string_view routing_key,
+                                     std::string_view metadata) {
   if (has_delete_mark(metadata)) {
-    return std::string(record);
+    return "";
   }
-  std::set<uint64_t> entries = decode_wall_entries(record);
+  std::set<uint64_t> entries;
   if (const std::optional<uint64_t> file_entry = hash_file_bytes(routing_key, metadata)) {
     entries.insert(*file_entry);
   }
   for (const auto& [name_hash, entry] : hash_wall_values(fields, routing_key, metadata)) {
+    entries.insert(entry);
+  }
+  return encode_wall_entries(entries);
+}
+
+std::string merge_deleted_wall_values(std::string_view record, std::string_view other_record) {
+  std::set<uint64_t> entries = decode_wall_entries(record);
+  for (const uint64_t entry : decode_wall_entries(other_record)) {
     // No write can repeat two values of one field, so a third would add nothing.
-    if (std::distance(entries.lower_bound(name_hash), entries.upper_bound(name_hash | ~kNameHashMask)) < 2) {
+    if (const uint64_t name_hash = entry & kNameHashMask;
+        name_hash == 0 ||
+        std::distance(entries.lower_bound(name_hash), entries.upper_bound(name_hash | ~kNameHashMask)) < 2) {
       entries.insert(entry);
     }
   }
-  std::string result;
-  for (const uint64_t entry : entries) {
-    const uint64_t big_endian_entry = boost::endian::native_to_big(entry);
-    result.append(reinterpret_cast<const char*>(&big_endian_entry), sizeof(big_endian_entry));
-  }
-  return result;
+  return encode_wall_entries(entries);
 }
 
 bool repeats_deleted_wall_values(std::string_view record, const WallFields& fields,

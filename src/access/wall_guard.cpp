@@ -204,7 +204,7 @@ proto::WallVerdict WallGuard::decide_mutation(std::string_view passage_id,
   verdict.set_values_digest(compute_values_digest(stored));
   if (stored.has_replaced() && new_metadata && has_cluster_version(ClusterVersion::kRelease040)) {
     verdict.set_deleted_wall_values(
-        add_deleted_wall_values("", wall_fields_, get_routing_key(passage_id), stored.replaced()));
+        hash_deleted_wall_values(wall_fields_, get_routing_key(passage_id), stored.replaced()));
   }
   if (!std::ranges::all_of(stored.document(),
                            std::bind_front(&WallGuard::may_change_passage, this, passage_id))) {

@@ -86,11 +86,71 @@ def test_delete_and_write_in_one_request_may_hide_a_passage(admin, bob, path):
     assert (admin.count_passages({"case": name}), bob.count_passages({"case": name})) == (1, 0)
 
 
+@pytest.mark.parametrize("path", ["/v1/bulk", "/v1/documents"])
+def test_line_after_the_one_that_recreates_an_id_may_hide_it(admin, bob, path):
+    name = f"recreated-{path[4:]}"
+    shown, hidden = make_line(name, OPEN), make_line(name, RESTRICTED)
+    for line in (shown, {"id": name, "delete": True}):
+        assert list_error_statuses(admin, path, [line]) == []
+    assert list_error_statuses(admin, path, [shown, hidden]) == []
+    assert (admin.count_passages({"case": name}), bob.count_passages({"case": name})) == (1, 0)
+
+
 def test_put_of_one_passage_does_not_open_the_rest_of_a_deleted_document(admin):
     assert list_error_statuses(admin, "/v1/documents", [make_line("rest", RESTRICTED)]) == []
     admin.delete_passage("rest#0")
     lines = [make_line("rest#0", RESTRICTED), make_line("rest#1", OPEN)]
     assert list_error_statuses(admin, "/v1/bulk", lines) == [409]
+
+
+def make_passage_lines(name, metadata_list, has_document_field):
+    fields = {"document": name} if has_document_field else {}
+    return [
+        make_line(name, metadata | fields) | {"id": f"{name}#{index}"}
+        for index, metadata in enumerate(metadata_list)
+    ]
+
+
+def test_put_of_one_passage_keeps_the_walls_of_other_deleted_ones(admin, bob):
+    lines = make_passage_lines("sibling", [RESTRICTED] * 2, has_document_field=False)
+    assert list_error_statuses(admin, "/v1/bulk", lines) == []
+    for line in lines:
+        admin.delete_passage(line["id"])
+    assert list_error_statuses(admin, "/v1/bulk", lines[:1]) == []
+    assert list_error_statuses(admin, "/v1/bulk", [lines[1] | {"metadata": {"case": "sibling"}}]) == [409]
+    assert bob.count_passages({"case": "sibling"}) == 0
+
+
+@pytest.mark.parametrize("has_document_field", [False, True])
+def test_each_deleted_passage_keeps_its_own_wall_values(admin, bob, has_document_field):
+    name = f"mixed-{has_document_field}"
+    lines = make_passage_lines(name, [OPEN, RESTRICTED, OPEN, OPEN], has_document_field)
+    assert list_error_statuses(admin, "/v1/bulk", lines[:2]) == []
+    admin.delete_passage(f"{name}#1")
+    assert list_error_statuses(admin, "/v1/bulk", [lines[2]]) == []
+    admin.send_request("POST", "/v1/delete", {"filter": {"case": name}, "confirm": True}).expect_json()
+    assert list_error_statuses(admin, "/v1/bulk", [lines[0] | {"id": f"{name}#1"}]) == [409]
+    assert list_error_statuses(admin, "/v1/bulk", lines) == []
+    assert (admin.count_passages({"case": name}), bob.count_passages({"case": name})) == (4, 3)
+
+
+@pytest.mark.parametrize(("has_document_field", "expected_statuses"), [(False, []), (True, [409])])
+def test_new_id_is_compared_only_with_a_deleted_document(admin, has_document_field, expected_statuses):
+    name = f"added-{has_document_field}"
+    deleted, added = make_passage_lines(name, [RESTRICTED, OPEN], has_document_field)
+    assert list_error_statuses(admin, "/v1/bulk", [deleted]) == []
+    admin.delete_passage(deleted["id"])
+    assert list_error_statuses(admin, "/v1/bulk", [added]) == expected_statuses
+
+
+def test_document_line_keeps_the_wall_of_one_deleted_passage(admin):
+    lines = make_passage_lines("clause", [OPEN, RESTRICTED], has_document_field=True)
+    assert list_error_statuses(admin, "/v1/bulk", lines) == []
+    admin.delete_passage("clause#1")
+    document = {"id": "clause", "passages": ["The bid.", "The price."], "metadata": OPEN}
+    assert list_error_statuses(admin, "/v1/documents", [document]) == [409]
+    assert list_error_statuses(admin, "/v1/documents", [document | {"passages": ["The bid."]}], ALLOW) == []
+    assert list_error_statuses(admin, "/v1/documents", [document]) == []
 
 
 @pytest.mark.parametrize(

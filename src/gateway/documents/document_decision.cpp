@@ -150,6 +150,13 @@ LineDecision DocumentDecider::decide_line(DocumentLine line) {
     for (std::string& text : line.texts) {
       replacement.add_passages()->set_text(std::move(text));
     }
+    document.is_written = true;
+    // The shard sees only the last line's metadata, which need not repeat the record.
+    if (const std::string& record = document.stored.deleted_wall_values(); !record.empty()) {
+      proto::WallVerdict& verdict = *replacement.mutable_passages(0)->add_wall_verdicts();
+      verdict.set_outcome(proto::WallVerdict::ADMITTED);
+      verdict.set_deleted_wall_values(record);
+    }
   }
   return {Status(), *excess_bytes};
 }
@@ -221,15 +228,16 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
     return metadata;
   }
   DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_new_metadata(format_passage_id({id}), *metadata));
-  DRIFTLESS_RETURN_IF_ERROR(check_deleted_walls(id, *metadata));
-  const Status status = check_replacement(line, id, *metadata);
+  Status status = check_replacement(line, id, *metadata);
   if (!status && rules_.keeps_later_walls && !line.amendment.keeps_metadata &&
       !get_base_metadata(line, id).empty() && is_file_line(line.has_id_list, line.metadata)) {
     if (Result<std::string> kept_metadata = keep_later_walls(line, id, *metadata)) {
-      return kept_metadata;
+      metadata = std::move(kept_metadata);
+      status = {};
     }
   }
   DRIFTLESS_RETURN_IF_ERROR(status);
+  DRIFTLESS_RETURN_IF_ERROR(check_deleted_walls(id, *metadata));
   return metadata;
 }
 
@@ -298,7 +306,8 @@ Status DocumentDecider::check_deleted_walls(const std::string& id, std::string_v
                                   ? Status()
                                   : guard.check_replacement(format_passage_id({id}), deleted, metadata));
   }
-  return guard.check_creation(id, document.stored.deleted_wall_values(), metadata);
+  return document.is_written ? Status()
+                             : guard.check_creation(id, document.stored.deleted_wall_values(), metadata);
 }
 
 bool DocumentDecider::compares_text(const DocumentLine& line, const std::string& id) const {

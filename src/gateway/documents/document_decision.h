@@ -93,6 +93,7 @@ class DocumentDecider {
     std::vector<std::string> deleted_metadata;  // What one of those lines has deleted since the last write.
     std::optional<size_t> mutation_index;
     bool is_changed = false;  // By one of those lines.
+    bool is_written = false;  // One of those lines had passages, and has replaced the deleted ones too.
   };
 
   // Returns the metadata of the new passages, or an empty string for a delete.

@@ -1,8 +1,13 @@
 #include "storage/shard/deleted_wall_rows.h"
 
+#include <algorithm>
+
 #include "access/deleted_wall_values.h"
 #include "common/hash.h"
+#include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
+#include "storage/shard/document_rows.h"
+#include "storage/tables/row_cursor.h"
 
 namespace driftless {
 namespace {
@@ -10,62 +15,130 @@ namespace {
 // No row of deleted_metadata.h has one of these numbers after the hash of the routing key.
 constexpr uint64_t kDeletedDocumentRowNumber = ~uint64_t{1};
 constexpr uint64_t kDeletedPassageRowNumber = ~uint64_t{2};
+// It is added to the index of a passage without the field `document`, so that those with it sort first.
+constexpr uint64_t kUnnamedIndexOffset = uint64_t{1} << 32;
 
-Key make_deleted_wall_key(ShardId shard, std::string_view passage_id) {
-  return std::move(
-      Key(shard, StateRow::kDeletedMetadata)
-          .append(hash_bytes(get_routing_key(passage_id)))
-          .append(parse_passage_id(passage_id) ? kDeletedDocumentRowNumber : kDeletedPassageRowNumber));
+Key make_deleted_wall_prefix(ShardId shard, std::string_view routing_key, uint64_t row_number) {
+  return std::move(Key(shard, StateRow::kDeletedMetadata).append(hash_bytes(routing_key)).append(row_number));
+}
+
+// A plain passage has one key. For ID#N, the first is for a passage with the field `document`, and the last
+// for one without.
+std::vector<Key> list_deleted_wall_keys(ShardId shard, std::string_view passage_id) {
+  const std::optional<PassageLocation> location = parse_passage_id(passage_id);
+  if (!location) {
+    return {make_deleted_wall_prefix(shard, passage_id, kDeletedPassageRowNumber)};
+  }
+  const Key prefix = make_deleted_wall_prefix(shard, location->document_id, kDeletedDocumentRowNumber);
+  return {Key(prefix).append(location->index), Key(prefix).append(kUnnamedIndexOffset + location->index)};
+}
+
+RowCursor open_deleted_wall_rows(const Tables& tables, ShardId shard, std::string_view document_id,
+                                 const rocksdb::Snapshot* snapshot = nullptr) {
+  const Key prefix = make_deleted_wall_prefix(shard, document_id, kDeletedDocumentRowNumber);
+  return {tables, Table::kState, prefix, prefix.get_prefix_end(), std::nullopt, snapshot};
 }
 
 }  // namespace
 
-Result<std::string> read_deleted_wall_values(const Tables& tables, ShardId shard, std::string_view passage_id,
+Result<std::string> read_deleted_wall_values(const Tables& tables, ShardId shard,
+                                             std::string_view document_id, const proto::DocumentRow& row,
                                              const rocksdb::Snapshot* snapshot) {
-  rocksdb::PinnableSlice value;
-  return tables.read_row(Table::kState, make_deleted_wall_key(shard, passage_id), value, snapshot)
-      .map([&](bool /*exists*/) { return value.ToString(); });
+  std::string merged_record;
+  RowCursor rows = open_deleted_wall_rows(tables, shard, document_id, snapshot);
+  const Result<std::string> stored_metadata =
+      rows.has_row() ? find_document_metadata(StoreReader(tables, shard, snapshot), document_id, row) : "";
+  DRIFTLESS_RETURN_IF_ERROR(stored_metadata);
+  const auto& index_bounds = row.index_bounds();
+  for (std::string last_record; rows.has_row(); rows.advance()) {
+    // A put in a cluster without walls removes no record.
+    const uint64_t index = decode_trailing_number(rows.get_key()) % kUnnamedIndexOffset;
+    const bool is_stored = (std::ranges::upper_bound(index_bounds, index) - index_bounds.begin()) % 2 != 0;
+    if (is_stored || rows.get_value() == last_record) {
+      continue;
+    }
+    last_record = rows.get_value();
+    if (stored_metadata->empty() ||
+        !repeats_deleted_wall_values(last_record, std::nullopt, document_id, *stored_metadata)) {
+      merged_record = merge_deleted_wall_values(merged_record, last_record);
+    }
+  }
+  return rows.finish().map([&] { return std::move(merged_record); });
 }
 
-Result<DeletedWallRows::Row*> DeletedWallRows::load_row(std::string_view passage_id) {
-  const auto [entry, is_new] =
-      rows_.try_emplace(std::string(make_deleted_wall_key(shard_, passage_id).view()));
+Result<DeletedWallRows::Row*> DeletedWallRows::load_row(const Key& key) {
+  const auto [entry, is_new] = rows_.try_emplace(std::string(key.view()));
   if (is_new) {
-    const Result<std::string> record = read_deleted_wall_values(tables_, shard_, passage_id);
-    DRIFTLESS_RETURN_IF_ERROR(record);
-    entry->second = {*record, *record};
+    rocksdb::PinnableSlice value;
+    const Result<bool> exists = tables_.read_row(Table::kState, key, value);
+    DRIFTLESS_RETURN_IF_ERROR(exists);
+    entry->second = {value.ToString(), value.ToString()};
   }
   return &entry->second;
 }
 
-Status DeletedWallRows::record_deletion(std::string_view passage_id, std::string_view metadata) {
-  return load_row(passage_id).map([&](Row* row) {
-    row->is_obsolete = false;
-    if (row->last_metadata != metadata) {
-      row->record = add_deleted_wall_values(row->record, fields_, get_routing_key(passage_id), metadata);
-      row->last_metadata = metadata;
+Result<std::string> DeletedWallRows::find_passage_record(std::string_view passage_id) {
+  for (const Key& key : list_deleted_wall_keys(shard_, passage_id)) {
+    const Result<Row*> row = load_row(key);
+    DRIFTLESS_RETURN_IF_ERROR(row);
+    if (!(*row)->record.empty()) {
+      return (*row)->record;
     }
-  });
+  }
+  return "";
 }
 
-Result<std::string> DeletedWallRows::find_violated_record(std::string_view passage_id,
-                                                          std::string_view metadata) {
-  return load_row(passage_id).map([&](const Row* row) {
-    return repeats_deleted_wall_values(row->record, fields_, get_routing_key(passage_id), metadata)
-               ? ""
-               : row->record;
+Result<std::string> DeletedWallRows::find_document_record(std::string_view document_id) {
+  const auto [entry, is_new] = document_records_.try_emplace(std::string(document_id));
+  if (is_new) {
+    RowCursor rows = open_deleted_wall_rows(tables_, shard_, document_id);
+    if (rows.has_row() && decode_trailing_number(rows.get_key()) < kUnnamedIndexOffset) {
+      entry->second = rows.get_value();
+    }
+    DRIFTLESS_RETURN_IF_ERROR(rows.finish());
+  }
+  return entry->second;
+}
+
+Status DeletedWallRows::record_deletion(std::string_view passage_id, std::string_view metadata) {
+  const std::string_view routing_key = get_routing_key(passage_id);
+  if (last_deletion_.routing_key != routing_key || last_deletion_.metadata != metadata) {
+    last_deletion_ = {std::string(routing_key), std::string(metadata),
+                      hash_deleted_wall_values(fields_, routing_key, metadata),
+                      has_document_field(routing_key, metadata)};
+  }
+  DRIFTLESS_RETURN_IF_ERROR(record_creation(passage_id));
+  const std::vector<Key> keys = list_deleted_wall_keys(shard_, passage_id);
+  return load_row(last_deletion_.has_document_field ? keys.front() : keys.back()).map([&](Row* row) {
+    row->record = last_deletion_.record;
   });
 }
 
 Status DeletedWallRows::record_creation(std::string_view passage_id) {
-  return load_row(passage_id).map([](Row* row) { row->is_obsolete = true; });
+  for (const Key& key : list_deleted_wall_keys(shard_, passage_id)) {
+    const Result<Row*> row = load_row(key);
+    DRIFTLESS_RETURN_IF_ERROR(row);
+    (*row)->record.clear();
+  }
+  return {};
+}
+
+Status DeletedWallRows::record_replacement(std::string_view document_id) {
+  return visit_rows(open_deleted_wall_rows(tables_, shard_, document_id),
+                    [&](std::string_view key, std::string_view record) -> Status {
+                      rows_[std::string(key)] = {std::string(record), ""};
+                      return {};
+                    });
 }
 
 void DeletedWallRows::write_rows(RowBatch& batch) const {
   for (const auto& [key, row] : rows_) {
-    if (row.is_obsolete && !row.stored_record.empty()) {
+    if (row.record == row.stored_record) {
+      continue;
+    }
+    if (row.record.empty()) {
       batch.remove(Table::kState, Key().append(key));
-    } else if (!row.is_obsolete && row.record != row.stored_record) {
+    } else {
       batch.put(Table::kState, Key().append(key), row.record);
     }
   }

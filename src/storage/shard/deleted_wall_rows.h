@@ -1,17 +1,23 @@
-// Stores the records of access/deleted_wall_values.h. Private to this module.
+// Stores the records of access/deleted_wall_values.h, in one row for each deleted passage. Private to this
+// module.
+//
+// A write is compared with the passages with which it would be compared if they were still stored.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include "access/wall_fields.h"
+#include "proto/document.pb.h"
 #include "storage/shard/store_rows.h"
 
 namespace driftless {
 
-// Returns the record of the passage or its document, or an empty string. A null snapshot reads the latest
+// Returns the merged record of the document's deleted passages, or an empty string. It omits those whose
+// values the stored document repeats, since the walls can be tested on that. A null snapshot reads the latest
 // state.
 [[nodiscard]] Result<std::string> read_deleted_wall_values(const Tables& tables, ShardId shard,
-                                                           std::string_view passage_id,
+                                                           std::string_view document_id,
+                                                           const proto::DocumentRow& row,
                                                            const rocksdb::Snapshot* snapshot = nullptr);
 
 // The changes that one log entry makes to those records, in the order of its changes of passages.
@@ -20,12 +26,17 @@ class DeletedWallRows {
   DeletedWallRows(const Tables& tables, ShardId shard, WallFields fields)
       : tables_(tables), shard_(shard), fields_(std::move(fields)) {}
 
+  // Returns the record of the absent passage, or an empty string.
+  [[nodiscard]] Result<std::string> find_passage_record(std::string_view passage_id);
+  // Returns the record of the first deleted passage that had document_id in the field `document`, as it was
+  // before the entry, or an empty string.
+  [[nodiscard]] Result<std::string> find_document_record(std::string_view document_id);
+
   [[nodiscard]] Status record_deletion(std::string_view passage_id, std::string_view metadata);
-  // Returns the record of the absent passage if metadata does not repeat it, and otherwise an empty string.
-  [[nodiscard]] Result<std::string> find_violated_record(std::string_view passage_id,
-                                                         std::string_view metadata);
-  // The stored passage then takes the place of the record, once the entry has ended.
+  // Removes the record of that passage.
   [[nodiscard]] Status record_creation(std::string_view passage_id);
+  // Removes all records that the document had before the entry.
+  [[nodiscard]] Status record_replacement(std::string_view document_id);
 
   void write_rows(RowBatch& batch) const;
 
@@ -33,16 +44,24 @@ class DeletedWallRows {
   struct Row {
     std::string stored_record;
     std::string record;
-    std::optional<std::string> last_metadata;  // That record has.
-    bool is_obsolete = false;
+  };
+  // Consecutive passages of a document mostly have equal metadata, which is then parsed once.
+  struct Deletion {
+    std::string routing_key;
+    std::string metadata;
+    std::string record;
+    bool has_document_field = false;
   };
 
-  Result<Row*> load_row(std::string_view passage_id);
+  // The result is valid until the next call.
+  Result<Row*> load_row(const Key& key);
 
   const Tables& tables_;
   const ShardId shard_;
   const WallFields fields_;
-  absl::flat_hash_map<std::string, Row> rows_;  // By their keys.
+  absl::flat_hash_map<std::string, Row> rows_;                      // By their keys.
+  absl::flat_hash_map<std::string, std::string> document_records_;  // By the document's ID.
+  Deletion last_deletion_;
 };
 
 }  // namespace driftless

@@ -130,17 +130,13 @@ Result<proto::DocumentStateResponse> read_document_states(const Tables& tables, 
   size_t size_bytes = 0;
   for (int index = 0; index < request.document_ids_size() && size_bytes < kFullStateReplyBytes; ++index) {
     const std::string& id = request.document_ids(index);
-    Result<proto::DocumentState> state =
-        read_document_row(tables, shard, id, snapshot.get()).and_then([&](const proto::DocumentRow& row) {
-          return read_document_state(reader, id, row);
-        });
+    const Result<proto::DocumentRow> row = read_document_row(tables, shard, id, snapshot.get());
+    DRIFTLESS_RETURN_IF_ERROR(row);
+    Result<proto::DocumentState> state = read_document_state(reader, id, *row);
     DRIFTLESS_RETURN_IF_ERROR(state);
-    if (state->index_bounds().empty()) {
-      Result<std::string> record =
-          read_deleted_wall_values(tables, shard, format_passage_id({id}), snapshot.get());
-      DRIFTLESS_RETURN_IF_ERROR(record);
-      state->set_deleted_wall_values(std::move(*record));
-    }
+    Result<std::string> record = read_deleted_wall_values(tables, shard, id, *row, snapshot.get());
+    DRIFTLESS_RETURN_IF_ERROR(record);
+    state->set_deleted_wall_values(std::move(*record));
     size_bytes += state->ByteSizeLong();
     *response.add_documents() = std::move(*state);
   }

@@ -69,6 +69,13 @@ bool has_expected_state(const proto::DocumentMutation& document, const proto::Do
          (!document.has_expected_text_hash() || document.expected_text_hash() == row.text_hash());
 }
 
+// Returns the gateway's verdict on put after the deletions of record, or null.
+const proto::WallVerdict* find_deletion_verdict(const proto::Mutation& put, const std::string& record) {
+  const auto verdict =
+      std::ranges::find(put.wall_verdicts(), record, &proto::WallVerdict::deleted_wall_values);
+  return verdict == put.wall_verdicts().end() ? nullptr : &*verdict;
+}
+
 }  // namespace
 
 Result<proto::LineOutcomes> read_line_outcomes(const Tables& tables, ShardId shard,
@@ -271,7 +278,7 @@ Result<Version> WriteApplier::apply_mutation(int index) {
   if (tracks_deletions_ && mutation.is_delete()) {
     DRIFTLESS_RETURN_IF_ERROR(deleted_wall_rows_.record_deletion(mutation.id(), current->metadata));
   } else if (tracks_deletions_ && !current) {
-    const Result<std::optional<Version>> checked = check_creation(index);
+    const Result<std::optional<Version>> checked = check_creation(index, !document->empty());
     DRIFTLESS_RETURN_IF_ERROR(checked);
     if (const std::optional<Version>& refusal = *checked) {
       return *refusal == kUndecidedVersion ? *refusal : record_line(*refusal);
@@ -339,12 +346,13 @@ Result<Version> WriteApplier::apply_document(proto::DocumentMutation& document, 
   if (!has_expected_state(document, *row)) {
     return kConditionFailedVersion;
   }
-  const std::string first_id = format_passage_id({document.id()});
-  if (tracks_deletions_ && document.has_replacement() && row->index_bounds().empty()) {
+  if (checks_deleted_walls() && !document.replacement().passages().empty()) {
     // The gateway refuses the line once it has read the record.
-    const Result<std::string> record = find_violated_record(first_id, document.replacement().metadata());
+    const Result<std::string> record = read_deleted_wall_values(tables_, shard_, document.id(), *row);
     DRIFTLESS_RETURN_IF_ERROR(record);
-    if (!record->empty()) {
+    if (!repeats_deleted_wall_values(*record, wall_rules_.get_fields(), document.id(),
+                                     document.replacement().metadata()) &&
+        find_deletion_verdict(document.replacement().passages(0), *record) == nullptr) {
       return kConditionFailedVersion;
     }
   }
@@ -370,10 +378,11 @@ Result<Version> WriteApplier::apply_document(proto::DocumentMutation& document, 
         return true;
       }));
   if (tracks_deletions_ && passage_count != 0) {
-    DRIFTLESS_RETURN_IF_ERROR(deleted_wall_rows_.record_creation(first_id));
+    DRIFTLESS_RETURN_IF_ERROR(deleted_wall_rows_.record_replacement(document.id()));
   } else if (tracks_deletions_) {
     for (const PassageChange& change : std::span(applied_.changes).subspan(first_change)) {
-      DRIFTLESS_RETURN_IF_ERROR(deleted_wall_rows_.record_deletion(first_id, change.previous->metadata));
+      DRIFTLESS_RETURN_IF_ERROR(
+          deleted_wall_rows_.record_deletion(change.previous->id, change.previous->metadata));
     }
   }
   return passage_count == 0 ? allocate_version() : state_.last_version();
@@ -387,23 +396,27 @@ Version WriteApplier::defer_mutation(int index, proto::StoredWallValues values) 
   return kUndecidedVersion;
 }
 
-Result<std::string> WriteApplier::find_violated_record(std::string_view passage_id,
-                                                       std::string_view metadata) {
-  return wall_rules_.allows_removal() || write_.restore_attempt_id() != 0
-             ? ""
-             : deleted_wall_rows_.find_violated_record(passage_id, metadata);
+bool WriteApplier::checks_deleted_walls() const {
+  return tracks_deletions_ && !wall_rules_.allows_removal() && write_.restore_attempt_id() == 0;
 }
 
-Result<std::optional<Version>> WriteApplier::check_creation(int index) {
-  const proto::Mutation& put = write_.mutations(index);
-  const Result<std::string> record = find_violated_record(put.id(), put.metadata());
-  DRIFTLESS_RETURN_IF_ERROR(record);
-  if (record->empty()) {
+Result<std::optional<Version>> WriteApplier::check_creation(int index, bool has_stored_document) {
+  if (!checks_deleted_walls()) {
     return std::nullopt;
   }
-  const auto verdict =
-      std::ranges::find(put.wall_verdicts(), *record, &proto::WallVerdict::deleted_wall_values);
-  if (verdict != put.wall_verdicts().end()) {
+  const proto::Mutation& put = write_.mutations(index);
+  Result<std::string> record = deleted_wall_rows_.find_passage_record(put.id());
+  // A passage that is added to a deleted document stays behind the document's walls.
+  if (const std::optional<PassageLocation> location = parse_passage_id(put.id());
+      location && !has_stored_document && record && record->empty()) {
+    record = deleted_wall_rows_.find_document_record(location->document_id);
+  }
+  DRIFTLESS_RETURN_IF_ERROR(record);
+  if (repeats_deleted_wall_values(*record, wall_rules_.get_fields(), get_routing_key(put.id()),
+                                  put.metadata())) {
+    return std::nullopt;
+  }
+  if (const proto::WallVerdict* verdict = find_deletion_verdict(put, *record)) {
     return verdict->outcome() == proto::WallVerdict::ADMITTED ? std::nullopt
                                                               : std::optional(kWallFieldOmittedVersion);
   }
@@ -412,7 +425,7 @@ Result<std::optional<Version>> WriteApplier::check_creation(int index) {
     proto::StoredWallValues values;
     values.set_replaced(
         select_wall_values(applied_.changes[deletion->second].previous->metadata, wall_rules_.get_fields()));
-    if (add_deleted_wall_values("", wall_rules_.get_fields(), get_routing_key(put.id()), values.replaced()) ==
+    if (hash_deleted_wall_values(wall_rules_.get_fields(), get_routing_key(put.id()), values.replaced()) ==
         *record) {
       return defer_mutation(index, std::move(values));
     }

@@ -53,11 +53,11 @@ class WriteApplier {
 
   // Asks the gateway for a verdict on values.
   Version defer_mutation(int index, proto::StoredWallValues values);
-  // As in DeletedWallRows, but empty if the write may lift walls.
-  [[nodiscard]] Result<std::string> find_violated_record(std::string_view passage_id,
-                                                         std::string_view metadata);
+  // Whether the write has to repeat the wall values of deleted passages.
+  bool checks_deleted_walls() const;
   // For the put of an absent passage. Returns nothing if it lifts no wall of a deleted one.
-  [[nodiscard]] Result<std::optional<Version>> check_creation(int index);
+  // has_stored_document is whether the put has been compared with a stored passage of its document.
+  [[nodiscard]] Result<std::optional<Version>> check_creation(int index, bool has_stored_document);
 
   Version allocate_version();
   // Moves the ID, text and metadata of put, which is that element of list_batch_passages(), into change.
