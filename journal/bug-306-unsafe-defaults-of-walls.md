@@ -19,3 +19,12 @@ records do not change, so a rollback needs nothing.
 are checked only from cluster version 2 on.
 
 **Tests.** `tests/security/test_wall_lifting.py` and `test_wall_coverage.py`.
+
+**Review of the fault workloads.** The first version of this fix made nearly every write of `tests/audit` send `Wall-Removal: allow`. An independent tester (a model) found
+that this loosened no check, but that no update, document line or write after a delete ran with the default under faults. Bugs 950 and 951 were in that gap. Limits, timing and seeds are unchanged.
+
+| Workload | Now sends the header | Checks |
+|---|---|---|
+| Documents | On half of the writes that name the wall's field, chosen by the seed and the tag | No acknowledged put, document line or update lifts the wall without it, also after a delete. As before, refusals are not checked. |
+| Reference store | Only on a write that lifts the wall | Every other write succeeds. |
+| Passages and features | On puts, document lines and updates with random metadata, but not on deletes or the initial load | Two new actions update a document, or write a document or two passages `ID#N` again after their delete, and expect exactly a 200 or a 409. |

@@ -94,6 +94,8 @@ class FeatureWorker(Worker):
             self._write_conditionally: 12,
             self._abandon_write: 8,
             self._omit_wall_field: 4,
+            self._change_protected_document: 2,
+            self._put_deleted_passages: 2,
             self._replace_key: 0.3,
         }
         self._run_actions(actions, stop_event)
@@ -265,6 +267,53 @@ class FeatureWorker(Worker):
         is_bulk = generator.random() < 0.3
         repeat_until(lambda: self._recorder.send_write([line], is_bulk, line["tag"])[0], (200, 409))
         self._recorder.send_get(passage_id, self._choose_key())
+
+    def _choose_default_write(self, stored_index):
+        """Return a metadata index that repeats stored_index or lifts its wall, and the fields of such a line."""
+        lifting_indexes = [
+            index for index in SPELLED_INDEXES if lifts_wall(METADATA[stored_index], METADATA[index])
+        ]
+        if lifting_indexes and self._generator.random() < 0.5:
+            return self._generator.choice(lifting_indexes), {
+                "keeps_wall": True,
+                "must_reject": "wall_removal",
+            }
+        return stored_index, {"keeps_wall": True}
+
+    def _change_protected_document(self):
+        """Without permission, update a document or write it again, also after its delete."""
+        generator, recorder = self._generator, self._recorder
+        document_id = f"{DOCUMENT_PREFIX}{self._owner}/protected"
+        texts, stored_index = generator.choices(self._paragraphs, k=2), generator.choice(SPELLED_INDEXES)
+        repeat_until(lambda: recorder.send_document(document_id, texts, stored_index, next(self._tags)))
+        send_write = generator.choice([recorder.send_document_update, *[recorder.send_document] * 2])
+        if send_write == recorder.send_document and generator.random() < 0.5:
+            self._delete_document(document_id)
+        metadata_index, fields = self._choose_default_write(stored_index)
+        repeat_until(
+            lambda: send_write(document_id, texts, metadata_index, next(self._tags), **fields), (200, 409)
+        )
+        recorder.send_document_read(document_id, self._choose_key())
+
+    def _put_deleted_passages(self):
+        """Delete unrelated passages ID#N, and put each again without permission."""
+        stored_lines = [
+            self._create_line(f"unrelated-{self._owner}#{index}")
+            | {"metadata": self._generator.choice(SPELLED_INDEXES)}
+            for index in range(2)
+        ]
+        deletes = [self._create_line(line["id"], delete_probability=1) for line in stored_lines]
+        for line in stored_lines + deletes:
+            self._repeat_write(line, (200,))
+        for stored in stored_lines:
+            metadata_index, fields = self._choose_default_write(stored["metadata"])
+            self._repeat_write(
+                self._create_line(stored["id"]) | {"metadata": metadata_index} | fields, (200, 409)
+            )
+            self._recorder.send_get(stored["id"], self._choose_key())
+
+    def _repeat_write(self, line, final_statuses):
+        repeat_until(lambda: self._recorder.send_write([line], False, line["tag"])[0], final_statuses)
 
     def _replace_key(self):
         """Create and revoke a key. All threads of this process then send its secret as the key `revoked`."""

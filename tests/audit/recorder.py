@@ -18,7 +18,11 @@ def is_unapplied(status):
 
 def may_remove_wall(line):
     """Most puts draw their metadata at random, whatever the stored passage has in the wall's fields."""
-    return not line.get("keeps_wall")
+    return line["text"] is not None and not line.get("keeps_wall")
+
+
+def build_wall_headers(lines):
+    return {"Wall-Removal": "allow"} if any(map(may_remove_wall, lines)) else {}
 
 
 def build_passage_path(passage_id):
@@ -33,10 +37,10 @@ def compact_passage(passage, text_indexes):
     return {**passage, "text": text_indexes.get(passage["text"], passage["text"]), "metadata": metadata}
 
 
-def build_document_lines(document_id, texts, metadata_index, tag):
+def build_document_lines(document_id, texts, metadata_index, tag, **fields):
     """Return a put for each text index, and a delete for each further ID that the document can have."""
     return [
-        {"tag": f"{tag}#{index}", "id": passage_id, "text": text, "metadata": metadata_index}
+        {"tag": f"{tag}#{index}", "id": passage_id, "text": text, "metadata": metadata_index, **fields}
         for index, (passage_id, text) in enumerate(
             itertools.zip_longest(list_passage_ids(document_id), texts)
         )
@@ -60,8 +64,7 @@ class Recorder:
         Outside a bulk request, it may have a `condition`.
         """
         headers = {"Idempotency-Key": idempotency_key} if idempotency_key else {}
-        if any(map(may_remove_wall, lines)):
-            headers["Wall-Removal"] = "allow"
+        headers |= build_wall_headers(lines)
         bodies = [self._build_body(line) for line in lines]
         if (condition := lines[0].get("condition")) is not None:
             headers |= (
@@ -82,24 +85,24 @@ class Recorder:
         self._record("write", response, key, lines=lines, statuses=statuses, reply=reply)
         return statuses
 
-    def send_document(self, document_id, texts, metadata_index, tag, timeout_s=None):
+    def send_document(self, document_id, texts, metadata_index, tag, timeout_s=None, **line_fields):
         """Write a document with one paragraph per text index, or delete it if there is none. Return the status."""
         body = {"id": document_id, "delete": True}
         if texts:
             text = "\r\n\r\n".join(self._texts[index] for index in texts)
             body = {"id": document_id, "text": text, "metadata": build_metadata(metadata_index, tag)}
-        lines = build_document_lines(document_id, texts, metadata_index, tag)
+        lines = build_document_lines(document_id, texts, metadata_index, tag, **line_fields)
         expected_counts = {"acknowledged": (1, 1), "passage_count": (len(texts), len(texts))}
         return self._send_compound_write("/v1/documents", body, "admin", lines, expected_counts, timeout_s)
 
-    def send_document_update(self, document_id, texts, metadata_index, tag):
+    def send_document_update(self, document_id, texts, metadata_index, tag, **line_fields):
         """Set every metadata field of a document that has these texts. Return the status."""
         body = {
             "filter": {"document": document_id},
             "set": build_metadata(metadata_index, tag),
             "confirm": True,
         }
-        lines = build_document_lines(document_id, texts, metadata_index, tag)[: len(texts)]
+        lines = build_document_lines(document_id, texts, metadata_index, tag, **line_fields)[: len(texts)]
         return self._send_compound_write(
             "/v1/update", body, "admin", lines, {"updated_count": (len(texts),) * 2}
         )
@@ -195,14 +198,17 @@ class Recorder:
 
     def _send_compound_write(self, path, body, key, lines, expected_counts, timeout_s=None):
         """Record the request as a write of lines. expected_counts has the bounds of fields of its reply."""
-        response = self._client.send_request("POST", path, body, key, {"Wall-Removal": "allow"}, timeout_s)
+        response = self._client.send_request("POST", path, body, key, build_wall_headers(lines), timeout_s)
         reply = response.parse_json() if response.status == 200 else {}
+        status = response.status
+        if [error["status"] for error in reply.get("errors", [])] == [409]:
+            status, reply = 409, {}
         counts = {name: (reply.get(name, -1), *bounds) for name, bounds in expected_counts.items() if reply}
-        statuses = [response.status] * len(lines)
+        statuses = [status] * len(lines)
         self._record(
             "write", response, key, lines=lines, statuses=statuses, reply={}, path=path, counts=counts
         )
-        return response.status
+        return status
 
     def _build_body(self, line):
         if line["text"] is None:

@@ -58,18 +58,22 @@ class ReferenceStore:
             body = {"name": name, "role": "write"} | fields
             self.secrets[name] = self.require_success("POST", "/v1/keys", body)["secret"]
 
-    def send_request(self, method, path, body=None, key="admin", gateway_index=0, timeout_s=120):
+    def send_request(
+        self, method, path, body=None, key="admin", gateway_index=0, timeout_s=120, lifts_wall=False
+    ):
         """Return the response, or None if the request has failed."""
         headers = {"Authorization": f"Bearer {self.secrets[key]}"} if key in self.secrets else {}
         client = Client(self._urls[gateway_index], timeout_s, headers)
         with contextlib.closing(client), contextlib.suppress(*CONNECTION_ERRORS):
-            response = client.send_request(method, path, body, {"Wall-Removal": "allow"})
+            response = client.send_request(
+                method, path, body, {"Wall-Removal": "allow"} if lifts_wall else {}
+            )
             return None if response.status in (429, 503) else response
         return None
 
-    def require_success(self, method, path, body=None, key="admin"):
+    def require_success(self, method, path, body=None, key="admin", lifts_wall=False):
         def send_attempt():
-            response = self.send_request(method, path, body, key)
+            response = self.send_request(method, path, body, key, lifts_wall=lifts_wall)
             reply = response and response.expect_json()
             assert not reply or all(error["status"] in (429, 503) for error in reply.get("errors", [])), reply
             return reply and not reply.get("errors") and reply
@@ -164,18 +168,26 @@ class ReferenceStore:
     def _select_plain_passages(self, matters):
         return [passage for passage in self.passages.values() if passage["metadata"].get("matter") in matters]
 
+    def _lifts_wall(self, passage_id, client):
+        stored = self.passages.get(passage_id)
+        return stored is not None and stored["metadata"].get("client") == "acme" != client
+
     def _put_passages(self, passages):
-        self.require_success("POST", "/v1/bulk", encode_json_lines(passages))
+        lifts_wall = any(self._lifts_wall(each["id"], each["metadata"].get("client")) for each in passages)
+        self.require_success("POST", "/v1/bulk", encode_json_lines(passages), lifts_wall=lifts_wall)
         self._recent_passages += passages
         self.passages |= {passage["id"]: passage for passage in passages}
 
     def _update_client(self, search_filter, client):
         body = {"filter": search_filter, "set": {"client": client}, "confirm": True}
-        self.require_success("POST", "/v1/update", body)
-        for passage in self.passages.values():
-            if passage["metadata"].items() >= search_filter.items():
-                passage["metadata"] = passage["metadata"] | {"client": client}
-                self._recent_passages.append(passage)
+        matches = [
+            each for each in self.passages.values() if each["metadata"].items() >= search_filter.items()
+        ]
+        lifts_wall = any(self._lifts_wall(passage["id"], client) for passage in matches)
+        self.require_success("POST", "/v1/update", body, lifts_wall=lifts_wall)
+        for passage in matches:
+            passage["metadata"] = passage["metadata"] | {"client": client}
+        self._recent_passages += matches
 
     def _write_document(self, document_id, **metadata):
         clauses = CLAUSES[: self._generator.randint(1, len(CLAUSES))]

@@ -69,6 +69,7 @@ class Worker:
         for offset in range(0, len(ids), BULK_LINE_COUNT)[worker_index::worker_count]:
             lines = [self._create_line(passage_id) for passage_id in ids[offset : offset + BULK_LINE_COUNT]]
             for line in lines:
+                line["keeps_wall"] = True
                 if line["id"] in HIDDEN_IDS:
                     line["metadata"] = HIDDEN_METADATA_INDEX
             self._pending_writes.append(KeyedWrite(lines, True, set(range(len(lines)))))

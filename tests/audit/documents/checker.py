@@ -1,14 +1,20 @@
 """Searches, for each document, an order of its writes that explains every reply about it.
 
-A reply with a part of a write, a lost or repeated write, a stale read, a late write and a passage from behind a
-wall all leave no such order.
+A reply with a part of a write, a lost or repeated write, a stale read, a late write, a passage from behind a
+wall and a write that lifts a wall without permission all leave no such order.
 """
 
 import collections
 import heapq
 import itertools
 
-from .model import apply_write, explains_read, parse_runs
+from .model import (
+    apply_write,
+    explains_read,
+    lifts_wall_without_permission,
+    parse_runs,
+    update_deleted_indexes,
+)
 
 START, END = 0, 1
 # An outage leaves a hundred failed writes open, of which few were applied. So before the search assumes one more
@@ -61,15 +67,15 @@ class DocumentHistory:
 
     def find_violation(self):
         """Return the first operation that no order explains, or None."""
-        heap, visited, numbers = [(0, 0, (0, (), frozenset()))], set(), itertools.count(-1, -1)
+        heap, visited, numbers = [(0, 0, (0, (), frozenset(), frozenset()))], set(), itertools.count(-1, -1)
         last_step, last_runs, last_visited_count = 0, (), 0
         while heap and len(visited) < last_visited_count + MAX_STALLED_CANDIDATE_COUNT:
-            priority, _, (step, runs, ordered) = heapq.heappop(heap)
+            priority, _, (step, runs, deleted_indexes, ordered) = heapq.heappop(heap)
             if step == len(self._steps):
                 return None
             if step > last_step:
                 last_step, last_runs, last_visited_count = step, runs, len(visited)
-            for cost, candidate in self._list_successors(step, runs, ordered):
+            for cost, candidate in self._list_successors(step, runs, deleted_indexes, ordered):
                 if candidate not in visited:
                     visited.add(candidate)
                     heapq.heappush(heap, (priority + cost, next(numbers), candidate))
@@ -84,7 +90,7 @@ class DocumentHistory:
             ],
         }
 
-    def _list_successors(self, step, runs, ordered):
+    def _list_successors(self, step, runs, deleted_indexes, ordered):
         """Yield the costs and candidates that follow: the next step if this one is ordered, or else one more write."""
         records, (index, open_indexes) = self._records, self._steps[step]
         writes = {other for other in open_indexes - ordered if "outcome" in records[other]}
@@ -92,18 +98,21 @@ class DocumentHistory:
         ordered |= {read for read in reads if explains_read(runs, self._document_id, records[read])}
         if index in ordered:
             next_open_indexes = self._steps[step + 1][1] if step + 1 < len(self._steps) else frozenset()
-            yield -1, (step + 1, runs, ordered & next_open_indexes)
+            yield -1, (step + 1, runs, deleted_indexes, ordered & next_open_indexes)
             return
         for write_index in writes:
             write = records[write_index]
             next_runs = apply_write(runs, write)
             if next_runs is None or (next_runs == runs and has_failed(write)):
                 continue
+            if lifts_wall_without_permission(runs, deleted_indexes, write):
+                continue
+            next_deleted_indexes = update_deleted_indexes(deleted_indexes, runs, next_runs, write)
             superseded = {other for other in writes if is_superseded(records[other], write)}
             is_unobserved = has_failed(write) and write.get("tag") not in self._observed_tags
             yield (
                 UNOBSERVED_WRITE_COST * is_unobserved,
-                (step, next_runs, ordered | superseded | {write_index}),
+                (step, next_runs, next_deleted_indexes, ordered | superseded | {write_index}),
             )
 
 
@@ -142,6 +151,9 @@ def check_records(records):
             violations.append({"kind": operation, "record": record})
             continue
         counts["retried_writes"] += record.get("attempt_count", 1) > 1
+        counts["default_wall_removal_applied"] += record.get("outcome") == "applied" and not record.get(
+            "may_lift_wall"
+        )
         counts["walled_requests"] += record["key"] == "walled"
         counts["phrase_reads"] += bool(record.get("phrase"))
         if "runs" in record:

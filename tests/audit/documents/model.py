@@ -58,11 +58,48 @@ def is_match(run, request):
     return is_visible(run, request["key"]) and request.get("stage") in (None, run.metadata.stage)
 
 
+def is_hidden(run):
+    return run.metadata.client == HIDDEN_CLIENT
+
+
+def is_skipped(runs, update):
+    """An update without permission skips a document of which a match has come behind the wall since its survey."""
+    shows_matches = update["set"].get("client") == VISIBLE_CLIENT and not update.get("may_lift_wall")
+    return shows_matches and any(is_hidden(run) and is_match(run, update) for run in runs)
+
+
+def lifts_wall_without_permission(runs, deleted_indexes, write):
+    """deleted_indexes has those of the passages that were hidden when they were deleted."""
+    if write["operation"] not in ("amend", "put") or write.get("may_lift_wall"):
+        return False
+    if Metadata(*write["metadata"]).client == HIDDEN_CLIENT:
+        return False
+    if write["operation"] == "amend":
+        return bool(deleted_indexes) or any(map(is_hidden, runs))
+    index = write["index"]
+    replaced = slice_runs(runs, index, index + 1) or runs
+    return index in deleted_indexes or (bool(replaced) and all(map(is_hidden, replaced)))
+
+
+def update_deleted_indexes(deleted_indexes, runs, next_runs, write):
+    """Return deleted_indexes after write, which has changed runs into next_runs."""
+    if write["operation"] == "amend":
+        return frozenset()
+    if write["operation"] == "put":
+        return deleted_indexes - {write["index"]}
+    if write["operation"] == "update":
+        return deleted_indexes
+    hidden = {index for run in runs if is_hidden(run) for index in range(run.begin, run.end)}
+    return deleted_indexes | hidden.difference(*(range(run.begin, run.end) for run in next_runs))
+
+
 def apply_write(runs, write):
     """Return the document after write, or None if the write has to be refused."""
     operation = write["operation"]
     if operation == "delete_by_filter":
         return tuple(run for run in runs if not is_match(run, write))
+    if operation == "update" and is_skipped(runs, write):
+        return runs
     if operation == "update":
         return merge_runs(
             run._replace(metadata=run.metadata._replace(**write["set"])) if is_match(run, write) else run

@@ -50,6 +50,9 @@ HIDING_AMENDMENT = make_amendment(2, "new", 3, client=HIDDEN_CLIENT)
 HIDING_PUT = make_record(
     "put", 2, outcome="applied", tag="old", index=5, metadata=make_metadata("old", client=HIDDEN_CLIENT)
 )
+PASSAGE_DELETE = make_record("delete_passage", 4, outcome="applied", index=5)
+SHOWING_PUT = make_record("put", 8, outcome="applied", tag="new", index=5, metadata=make_metadata("new"))
+SHOWING_UPDATE = make_record("update", 4, outcome="applied", set={"client": VISIBLE_CLIENT})
 PHRASE = f"{get_color('old')} {get_color('old')}"
 # Each follows the amendment "old".
 CORRECT_HISTORIES = {
@@ -67,6 +70,8 @@ CORRECT_HISTORIES = {
         make_read(6, make_run("new", 0, 3, stamp="u")),
     ],
     "wall": [HIDING_AMENDMENT, make_read(4, key="walled")],
+    "wall lifted with permission": [HIDING_PUT, PASSAGE_DELETE, SHOWING_PUT | {"may_lift_wall": True}],
+    "put beside a deleted hidden passage": [HIDING_PUT, PASSAGE_DELETE, SHOWING_PUT | {"index": 6}],
     "phrase": [
         HIDING_PUT,
         make_read(4, make_run("old", 0, 4), make_run("old", 6, 11), key="walled", phrase=PHRASE),
@@ -74,6 +79,11 @@ CORRECT_HISTORIES = {
     "erasure": [make_amendment(2, "new", 3), {"operation": "erasure", "start": 4, "paths": {"new": "file"}}],
 }
 CORRUPTED_HISTORIES = {
+    "wall lifted by a put": [HIDING_PUT, SHOWING_PUT],
+    "wall lifted by an amendment": [HIDING_PUT, make_amendment(4, "new", 3)],
+    "wall lifted by an update": [HIDING_AMENDMENT, SHOWING_UPDATE, make_read(6, NEW)],
+    "wall lifted by a delete and a put": [HIDING_PUT, PASSAGE_DELETE, SHOWING_PUT],
+    "wall lifted by a delete and an amendment": [HIDING_PUT, PASSAGE_DELETE, make_amendment(6, "new", 3)],
     "two versions": [
         SLOW_AMENDMENT,
         make_read(4, make_run("new", 0, 1), make_run("old", 1, 2), is_complete=False),
@@ -154,6 +164,7 @@ def test_no_reply_has_a_part_of_a_write_under_faults(audit_directory):
         "amend_unknown",
         "put_applied",
         "update_applied",
+        "default_wall_removal_applied",
         "retried_writes",
         "erased_tags",
     ]

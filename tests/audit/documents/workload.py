@@ -8,6 +8,7 @@ import random
 import shutil
 import subprocess
 import time
+import zlib
 from urllib.parse import quote, urlencode
 
 from ..client import NOT_SENT, Client
@@ -86,7 +87,14 @@ class Worker:
     def _send_write(self, method, path, body, **record):
         """Send a write until it has a result or is given up, always with the same Idempotency-Key."""
         generator = self._generator
-        headers = {"Idempotency-Key": record["tag"], "Wall-Removal": "allow"}
+        headers = {"Idempotency-Key": record["tag"]}
+        # Half of the writes that name the wall's field may lift the wall. The choice draws no random number.
+        names_client = "metadata" in record or "client" in record.get("set", {})
+        record["may_lift_wall"] = (
+            names_client and zlib.crc32(f"{self._settings.seed} {record['tag']}".encode()) % 16 < 8
+        )
+        if record["may_lift_wall"]:
+            headers["Wall-Removal"] = "allow"
         start, outcome = time.monotonic(), "refused"
         is_change = record["operation"] in ("update", "delete_by_filter")
         statuses = []
