@@ -92,6 +92,12 @@ TEST_P(ReaderVersionTest, a_new_reader_removes_text_that_the_file_does_not_show)
   EXPECT_EQ(get_document().text, "The may not sublet.");
 }
 
+TEST_P(ReaderVersionTest, a_new_reader_undoes_no_transposition_of_characters_that_it_also_omits) {
+  get_document().text = "Pay $510,000. Draft of 15 March";
+  EXPECT_EQ(sync_file(2, "Pay $150,000. may not", "Draft of 15 March"), 1);
+  EXPECT_EQ(get_document().text, "Pay $510,000. Draft of 15 March");
+}
+
 INSTANTIATE_TEST_SUITE_P(BothFormats, ReaderVersionTest, testing::Bool());
 
 }  // namespace
