@@ -16,7 +16,7 @@ The planner knew only digests, by which this equals a rename and a new file unde
 ## Fix
 
 Before the plan, such a file is compared with its stored text. If it has over half of the stored word trigrams, it may be an edit. If it also declares what the last load declared, and
-the other file does not, it is one, and the other file is no move. Otherwise the histories look alike, and the file is refused if a new document would lack a field or a wall value.
+the other file does not, it is one, and the other file is no move (but see [bug 995](bug-995-renumbering-taken-for-edit.md)). Otherwise the histories look alike, and the file is refused if a new document would lack a field or a wall value.
 
 The text alone decides nothing, because renumbered contracts from one template resemble each other too.
 

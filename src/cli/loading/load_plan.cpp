@@ -85,6 +85,14 @@ bool has_values_to_keep(const StoredFile& stored, const SourceFile& file, const 
   });
 }
 
+// Whether stored has changed since its last load, which declared the same metadata as file.
+bool has_changed_since_load(const StoredFile& stored, const SourceFile& file) {
+  return has_values_to_keep(stored, file, std::nullopt) ||
+         std::ranges::any_of(stored.documents, [](const auto& entry) {
+           return is_amended(entry.second) || entry.second.has_mixed_metadata;
+         });
+}
+
 // What the plan concludes about one StoredFile.
 struct StoredState {
   const StoredFile* stored = nullptr;
@@ -132,6 +140,7 @@ class LoadPlanner {
     for (FileState& state : files_) {
       state.has_stayed ? find_unfinished_move(state) : find_origins(state);
     }
+    DRIFTLESS_RETURN_IF_ERROR(ambiguous_edit_status_);
     std::ranges::for_each(files_, std::bind_front(&LoadPlanner::check_occupant, this));
     DRIFTLESS_RETURN_IF_ERROR(check_later_walls());
     std::ranges::for_each(files_, std::bind_front(&LoadPlanner::add_edited_walled_file, this));
@@ -280,12 +289,21 @@ class LoadPlanner {
       return !is_declared_alike(origin->stored) &&
              std::ranges::none_of(list_copies(compute_file_key(*origin->stored)), is_declared_alike);
     };
-    // The text and the declarations both show that the origin's own file was edited, and that this is a copy.
-    std::erase_if(origins, [&](const StoredState* origin) {
+    // The text and the declarations suggest that the origin's own file was edited, and that this is a copy.
+    const auto appears_edited = [&](const StoredState* origin) {
       return origin->owner != nullptr && origin->owner->resembles_stored_text &&
              origin->owner->has_declarations_of(origin->stored->get_first_document()) &&
              !origin->stored->has_later_wall() && has_other_declarations(origin);
-    });
+    };
+    // A renumbering looks the same if a column follows the row, so no update or amendment may depend on it.
+    if (std::ranges::all_of(origins, has_other_declarations)) {
+      for (const StoredState* origin : origins) {
+        if (appears_edited(origin) && has_changed_since_load(*origin->stored, *origin->owner)) {
+          refuse_ambiguous_edit(*origin, file);
+        }
+      }
+    }
+    std::erase_if(origins, appears_edited);
     if (origins.empty() || file.ownership == Ownership::kContested) {
       return;
     }
@@ -308,6 +326,15 @@ class LoadPlanner {
         refuse_ambiguous_move(state);
       }
     }
+  }
+
+  void refuse_ambiguous_edit(const StoredState& origin, const SourceFile& file) {
+    ambiguous_edit_status_ = make_error(
+        ErrorCode::kConflict,
+        "nothing was loaded or deleted, because the updates or amendments of the document \"{0}\" may belong "
+        "to {1}, which has most of its text, or to {2}, which has its bytes. If {1} is its new version, sync "
+        "once without {2}. If it has moved to {2}, sync once without {1}",
+        origin.stored->id, origin.owner->path, file.path);
   }
 
   // Sets the predecessors. Returns false if the origins differ in their metadata or their amendments.
@@ -422,11 +449,12 @@ class LoadPlanner {
     }
   }
 
-  // A later wall also covers the copies of the bytes with which this load amends its document.
+  // A later wall also covers the copies of the bytes with which this load amends its document, or
+  // which it refuses as a possible edit.
   void add_edited_walled_file(const FileState& state) {
     if (state.occupant != nullptr && state.occupant->owner == state.file && !state.has_stayed &&
-        state.origins.empty() && !state.occupant->has_moved() && !state.file->bytes_digest.empty() &&
-        state.occupant->stored->has_later_wall()) {
+        state.origins.empty() && (!state.occupant->has_moved() || state.file->resembles_stored_text) &&
+        !state.file->bytes_digest.empty() && state.occupant->stored->has_later_wall()) {
       walled_files_[state.file->bytes_digest].push_back(state.occupant->stored);
     }
   }
@@ -645,6 +673,7 @@ class LoadPlanner {
   absl::flat_hash_set<const SourceFile*> written_files_;
   // A new file that cannot be read. Any vacated document may have moved there.
   const SourceFile* unidentified_file_ = nullptr;
+  Status ambiguous_edit_status_;
   LoadPlan plan_;
 };
 
