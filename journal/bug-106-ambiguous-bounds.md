@@ -31,7 +31,10 @@ Rejected options:
 
 ## Cost
 
-A range such as `amount<12000`, which may be January 2000, now fails on a stored `2000` until the field is declared or the bound is `12000.0`. A sequence is one interval of numbers, so a value such as `202413` between two ambiguous ones is refused too.
+A range such as `amount<12000`, which may be January 2000, now fails on a stored `2000` until the field is declared or the bound is `12000.0`.
+
+At first a whole sequence was one interval, which included numbers that are no dates, such as 189882. The mixed benchmark, whose amounts are undeclared, then had 6 of 29,831 searches refused.
+Now only consecutive dates share an interval, which raises a search with a month as its bound to 12.9 ms. The benchmark still had 6 of 30,012 refused, each for an amount that is a date too, such as 21912.
 
 Such a bound adds some hundred intervals to its condition. On 20,000 passages and a busy machine, the median of 200 searches was 2.9 ms with `gte 20220101`, and 1.2 ms with `20220101.0`.
 With a binary search in each of the 732 sequences of days, it was 6.3 ms. A declared field costs nothing more.

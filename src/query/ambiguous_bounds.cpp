@@ -21,6 +21,7 @@ constexpr int kNeverYear = 9999;
 constexpr std::array kUsualYearRanges{IntegerInterval{1800, 2200},
                                       IntegerInterval{kNeverYear, kNeverYear + 1}};
 constexpr int kLeapYear = 2000;
+constexpr int64_t kMaxRunLength = 400;  // The years of one range.
 
 struct BoundReadings {
   IntegerInterval amounts;
@@ -103,11 +104,21 @@ class AmbiguityFinder {
   }
 
  private:
+  // Only consecutive numbers share an interval, so that 202413 is in none.
   void add_difference(const IntegerInterval& kept, const IntegerInterval& removed, const auto& get_number) {
-    for (const auto& [begin, end] : {IntegerInterval{kept.begin, std::min(kept.end, removed.begin)},
-                                     IntegerInterval{std::max(kept.begin, removed.end), kept.end}}) {
-      if (begin < end) {
-        add_integers(get_number(begin), get_number(end - 1));
+    for (auto [begin, end] : {IntegerInterval{kept.begin, std::min(kept.end, removed.begin)},
+                              IntegerInterval{std::max(kept.begin, removed.end), kept.end}}) {
+      while (begin < end) {
+        const int64_t first_index = begin;
+        const int64_t first_number = get_number(first_index);
+        const auto offsets = std::views::iota(0, static_cast<int>(std::min(end - begin, kMaxRunLength)));
+        const int64_t count =
+            std::ranges::partition_point(
+                offsets,
+                [&](int offset) { return get_number(first_index + offset) == first_number + offset; }) -
+            offsets.begin();
+        add_integers(first_number, first_number + count - 1);
+        begin += count;
       }
     }
   }
