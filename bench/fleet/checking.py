@@ -8,6 +8,7 @@ from typing import Any
 
 from .loading import measure_node_size, summarize_sizes
 from .machine import Machine, map_concurrently
+from .resource_log import LOG_FILE_NAME, find_extremes
 from .tasks import Task, distribute_tasks, execute_tasks
 from .traffic import read_intervals
 from .usage import compute_rates, describe_machine, summarize_interval
@@ -52,6 +53,10 @@ def write_usage(machine: Machine, intervals: dict[str, Any]) -> dict[str, Any]:
         name: summarize_interval(machine, {host: report["rates"][name] for host, report in reports.items()})
         for name in intervals
     }
+    log_path = machine.output_directory / LOG_FILE_NAME
+    for name, interval in intervals.items():
+        usage[name]["nodes"]["extremes"] = find_extremes(log_path, machine.node_hosts, interval)
+        usage[name]["gateways"]["extremes"] = find_extremes(log_path, machine.gateway_hosts, interval)
     rates_by_host = {host: report["rates"] for host, report in reports.items()}
     hosts = {"nodes": machine.node_hosts, "gateways": machine.gateway_hosts}
     details = {"hosts": hosts, "intervals": intervals, "rates_by_host": rates_by_host}

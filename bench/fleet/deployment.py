@@ -4,6 +4,8 @@ import shutil
 import sys
 
 from .machine import Machine
+from .resource_log import LOG_FILE_NAME
+from .sampler import RESOURCE_FILE_NAME
 
 
 def start_server(machine: Machine, service: str, role: str, name: str, *options: object) -> None:
@@ -69,8 +71,20 @@ def start_usage_sampler(machine: Machine) -> None:
     services = {"node": "node-metrics", "gateway": "gateway"}
     urls = [f"{role}={machine.get_url(services[role])}/metrics" for role in machine.roles if role in services]
     interval_s = max(0.2, machine.step_seconds / 5)
-    arguments = [machine.data_directory, interval_s, machine.tls_directory or "", *urls]
+    arguments = [
+        machine.data_directory,
+        machine.output_directory,
+        interval_s,
+        machine.tls_directory or "",
+        *urls,
+    ]
     machine.start_process("sampler", sys.executable, "-m", f"{__package__}.sampler", *arguments)
+    if "control" in machine.roles:
+        urls = [
+            f"{host}={machine.get_url('results', host)}/{RESOURCE_FILE_NAME}" for host in machine.list_hosts()
+        ]
+        arguments = [machine.output_directory / LOG_FILE_NAME, 2 * interval_s, *urls]
+        machine.start_process("resource-log", sys.executable, "-m", f"{__package__}.resource_log", *arguments)
 
 
 def start_roles(machine: Machine) -> None:

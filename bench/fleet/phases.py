@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from .deployment import start_servers
-from .loading import wait_for_layouts
+from .loading import find_groups, wait_for_layouts
 from .machine import PROBE_TIMEOUT_S, Machine, fetch_json, fetch_text, map_concurrently
 from .traffic import (
     START_DELAY_S,
@@ -32,6 +32,7 @@ SATURATED_FULL_SHARE = 0.9
 BISECTION_COUNT = 2
 MIN_BISECTED_RATIO = 1.15
 MAX_HOLD_SECONDS = 1800
+GROUP_DRIFT_FRACTION = 0.3
 
 
 def get_fault_step_count(machine: Machine) -> float:
@@ -101,21 +102,33 @@ def measure_writes(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
     return summarize_step(run_traffic(machine, phase, rate, step_count, None, *burst))
 
 
+def list_verified_shards(routes: list[Any]) -> list[Any]:
+    """An injection needs every replica of its shard."""
+    return [route for route in routes if all(replica["state"] == "verified" for replica in route["replicas"])]
+
+
 def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
-    """The repair is held until every vector has drifted, and the traffic runs until every replica is verified."""
-    routes = machine.fetch_cluster_state()["shards"]
-    # An injection needs every replica of its shard.
-    candidates = [
-        route["shard"]
-        for route in routes
-        if all(replica["state"] == "verified" for replica in route["replicas"])
-    ]
+    candidates = [route["shard"] for route in list_verified_shards(machine.fetch_cluster_state()["shards"])]
     stride = machine.storm_stride or len(candidates) / machine.storm_shards
     if len(candidates) <= max(int((machine.storm_shards - 1) * stride), machine.storm_shards - 1):
         raise RuntimeError(
             f"{len(candidates)} verified shards are too few for --storm-shards and --storm-stride"
         )
     shards = [candidates[int(index * stride)] for index in range(machine.storm_shards)]
+    return measure_drift(machine, phase, rate, shards, 1)
+
+
+def measure_group_drift(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
+    if not (groups := find_groups(list_verified_shards(machine.fetch_cluster_state()["shards"]))):
+        raise RuntimeError("no shard is verified")
+    return measure_drift(machine, phase, rate, max(groups.values(), key=len), GROUP_DRIFT_FRACTION)
+
+
+def measure_drift(
+    machine: Machine, phase: str, rate: int, shards: list[int], fraction: float
+) -> dict[str, Any]:
+    """The repair is held until fraction of the vectors have drifted. The traffic runs until all are verified."""
+    routes = machine.fetch_cluster_state()["shards"]
     nodes = collections.Counter(replica["node"] for shard in shards for replica in routes[shard]["replicas"])
     unix_times: dict[str, float] = {}
     failure: dict[str, str] = {}
@@ -137,7 +150,10 @@ def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
         unix_times["injection_start_s"] = time.time()
         try:
             send_faults(
-                kind="weights", stored_fraction=1, perturb_stored=True, hold_repair_seconds=MAX_HOLD_SECONDS
+                kind="weights",
+                stored_fraction=fraction,
+                perturb_stored=True,
+                hold_repair_seconds=MAX_HOLD_SECONDS,
             )
             machine.wait_until(have_drifted, "the controller reports the drift")
         finally:
@@ -252,6 +268,7 @@ PHASES: dict[str, Callable[[Machine, str, int], dict[str, Any]]] = {
     "steady": measure_steady,
     "writes": measure_writes,
     "storm": measure_storm,
+    "group-drift": measure_group_drift,
     "slow-node": measure_node_fault,
     "gateway-loss": measure_gateway_loss,
     "loss": measure_node_fault,

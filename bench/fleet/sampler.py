@@ -1,6 +1,6 @@
 """Appends this machine's cumulative processor times and server metrics to a file, until it is killed.
 
-Usage: python3 -m bench.fleet.sampler DATA_DIRECTORY INTERVAL_SECONDS TLS_DIRECTORY_OR_EMPTY [ROLE=METRICS_URL...]
+Usage: python3 -m bench.fleet.sampler DATA_DIRECTORY OUTPUT_DIRECTORY INTERVAL_SECONDS TLS_DIRECTORY_OR_EMPTY [ROLE=URL...]
 """
 
 import collections
@@ -8,6 +8,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import sys
 import time
 from pathlib import Path
@@ -15,6 +16,7 @@ from pathlib import Path
 from .machine import REQUEST_ERRORS, fetch_text, use_member_certificate
 
 SAMPLE_FILE_NAME = "usage-samples.jsonl"
+RESOURCE_FILE_NAME = "resources.json"
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 SECTOR_BYTES = 512
 COUNTER_PATTERN = re.compile(r"^driftless_(\w+_(?:total|sum|count|bucket)(?:\{.*\})?) (\S+)$", re.MULTILINE)
@@ -49,6 +51,15 @@ def read_disk_usage() -> dict[str, float]:
         "disk_read_mb_per_s": sum(int(disk[2]) for disk in disks) * SECTOR_BYTES / 1e6,
         "disk_written_mb_per_s": sum(int(disk[6]) for disk in disks) * SECTOR_BYTES / 1e6,
         "busy_disks": sum(int(disk[9]) for disk in disks) / 1000,
+    }
+
+
+def read_resources(data_directory: Path) -> dict[str, int]:
+    memory_kib = dict(re.findall(r"(\w+): +(\d+) kB", Path("/proc/meminfo").read_text()))
+    return {
+        "anonymous_mib": int(memory_kib["AnonPages"]) >> 10,
+        "available_mib": int(memory_kib["MemAvailable"]) >> 10,
+        "free_disk_mib": shutil.disk_usage(data_directory).free >> 20,
     }
 
 
@@ -87,9 +98,9 @@ def read_process_times(data_directory: Path) -> dict[str, dict[str, float]]:
 
 
 def main() -> None:
-    data_directory, interval_s = Path(sys.argv[1]), float(sys.argv[2])
-    if sys.argv[3]:
-        use_member_certificate(Path(sys.argv[3]))
+    data_directory, output_directory, interval_s = Path(sys.argv[1]), Path(sys.argv[2]), float(sys.argv[3])
+    if sys.argv[4]:
+        use_member_certificate(Path(sys.argv[4]))
     os.nice(10)
     probes = {"count": 0.0, "ms": 0.0}
     with open(data_directory / SAMPLE_FILE_NAME, "a") as output:
@@ -98,12 +109,15 @@ def main() -> None:
             machine_usage = read_processor_usage() | read_network_usage() | read_disk_usage()
             groups = {"machine": machine_usage, "speed_probe": probes, **read_process_times(data_directory)}
             unix_s = time.time()
-            for role, _, url in (argument.partition("=") for argument in sys.argv[4:]):
+            for role, _, url in (argument.partition("=") for argument in sys.argv[5:]):
                 with contextlib.suppress(*REQUEST_ERRORS):
                     groups[role] = {
                         name: float(value) for name, value in COUNTER_PATTERN.findall(fetch_text(url, 1))
                     }
             print(unix_s, json.dumps(groups), file=output, flush=True)
+            temporary_path = output_directory / f"{RESOURCE_FILE_NAME}.tmp"
+            temporary_path.write_text(json.dumps(read_resources(data_directory)))
+            temporary_path.replace(output_directory / RESOURCE_FILE_NAME)
             time.sleep(interval_s)
 
 
