@@ -90,3 +90,8 @@ zones lose power or are partitioned? The audit runs on 24 two-core nodes, three 
 
 On `2c5715f5`, the scenario `features` with seed 31 ran for 170 s. It had three partitions, five power losses, 83 drifts and 10 changes of the model.
 Two of the power losses hit all nodes, and one of those all other servers too. The check of 321,369 requests found no violation.
+
+## One group before the run of 0.4.0
+
+0.4.0 refuses work on a full disk, and limits the memory of repairs. Does a node with 24 GiB of memory and 32 GiB of disk still load and repair 65 million passages, with which peaks, and does 0.3.0
+start on its data? The smallest cluster for that has one group, a gateway, a client and a control machine: 28 cores.
