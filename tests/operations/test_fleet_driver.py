@@ -96,12 +96,16 @@ def test_measures_with_tls_and_api_keys(run_steps, read_result, tmp_path):
 
 def test_tabulates_the_time_of_a_load_and_a_restart(run_steps, read_result, tmp_path):
     assert run_steps("start", "load", "usage", "--run-name=first") == [0] * len(ROLES)
-    arguments = ["stop", "start", "measure", "usage", "--phases=storm", "--target-rate=100"]
+    arguments = ["stop", "start", "measure", "usage", "--phases", "storm", "group-drift", "--target-rate=100"]
     assert run_steps(*arguments, "--run-name=second") == [0] * len(ROLES)
     for run_name, job in [("first", "load"), ("second", "start"), ("second", "storm-repair")]:
         interval = read_result(f"{run_name}/usage-by-host")["intervals"][job]
         assert sorted(interval["finish_s_by_host"]) == NODE_HOSTS
         assert 0 < interval["duration_s"] == max(interval["finish_s_by_host"].values())
+    group_drift = read_result("second/group-drift")
+    assert group_drift["drifted_shards"] == [0, 1, 2, 3] and "failure" not in group_drift
+    extremes = read_result("second/usage")["intervals"]["group-drift"]["nodes"]["extremes"]
+    assert sorted(extremes) == ["anonymous_mib", "available_mib", "free_disk_mib"] and all(extremes.values())
 
     directories = [tmp_path / "127.0.0.1/output" / run_name for run_name in ("first", "second")]
     command = [sys.executable, "-m", "bench.fleet.time_table", *directories]
