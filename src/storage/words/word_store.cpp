@@ -22,6 +22,7 @@ constexpr size_t kMinFileBytes = size_t{256} << 10;
 constexpr size_t kRebuildDivisor = 4;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+constexpr Duration kIdleBufferLifetime = std::chrono::seconds(2);
 constexpr Duration kWriteRetryDelay = std::chrono::seconds(10);
 constexpr const char* kExtension = ".words";
 
@@ -89,6 +90,7 @@ std::filesystem::path get_word_directory(const Tables& tables, ShardId shard) {
 
 WordStore::~WordStore() {
   get_backlog_gauge().Decrement(reported_backlog_count_);
+  WordSegmentBuilder::free_idle_buffers(Clock::now());
 }
 
 Status WordStore::open_segments(const ShardStore& store) {
@@ -139,6 +141,7 @@ bool WordStore::poll_due_segment(Version last_version, bool is_node_loading) {
   if (const TimePoint now = Clock::now(); now >= next_poll_time_) {
     next_poll_time_ = now + kPollInterval;
     update_backlog_gauge(last_version);
+    WordSegmentBuilder::free_idle_buffers(now - kIdleBufferLifetime);
     // While a load runs and nobody asks, small segments would only be replaced.
     const bool is_idle = std::exchange(polled_version_, last_version) == last_version && !is_node_loading;
     if (std::exchange(has_new_request_, false) || is_idle) {

@@ -1,9 +1,13 @@
 #include "words/index/posting_codec.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
+#include <optional>
 #include <vector>
+
+#include "index/multiversioned.h"
 
 namespace driftless {
 namespace {
@@ -16,6 +20,10 @@ constexpr size_t kMaxDenseCodePercent = 10;
 
 // From this length on, the first bit of a list is set if it has a Golomb code.
 constexpr size_t kMinGolombCount = 8;
+
+// A list of at least one stride is first sampled, with one window of successive postings from each stride.
+constexpr size_t kSampleWindowCount = 32;
+constexpr size_t kSampleStrideCount = 256;
 
 size_t get_bitmap_bytes(size_t offset_limit) {
   return (offset_limit + 7) / 8;
@@ -44,31 +52,53 @@ class PostingEncoder {
 
   // offsets lie from begin to before end.
   void write_interpolated(std::span<const uint16_t> offsets, uint32_t begin, uint32_t end) {
-    while (!offsets.empty() && offsets.size() < end - begin) {
-      const size_t middle = offsets.size() / 2;
-      write_value(offsets[middle] - begin - middle, TruncatedCode(end - begin - offsets.size() + 1));
-      if (middle > 0) {
-        write_interpolated(offsets.first(middle), begin, offsets[middle]);
+    struct Range {
+      uint32_t count;
+      uint32_t end;
+    };
+    // The upper halves that remain. Each starts after the posting that follows the previous range.
+    std::array<Range, 17> stack;  // NOLINT(*-member-init): only written ones are read.
+    size_t depth = 0;
+    const uint16_t* first = offsets.data();
+    for (Range range{static_cast<uint32_t>(offsets.size()), end};; range = stack[--depth]) {
+      while (range.count > 3) {
+        const uint32_t middle = range.count / 2;
+        write_middle(first, range.count, begin, range.end);
+        stack[depth++] = {range.count - middle - 1, range.end};
+        range = {middle, first[middle]};
       }
-      begin = offsets[middle] + 1;
-      offsets = offsets.subspan(middle + 1);
+      if (range.count > 0) {
+        write_middle(first, range.count, begin, range.end);
+      }
+      if (range.count > 1) {
+        write_middle(first, 1, begin, first[1]);
+      }
+      if (range.count > 2) {
+        write_middle(first + 2, 1, first[1] + 1, range.end);
+      }
+      if (depth == 0) {
+        return;
+      }
+      first += range.count + 1;
+      begin = range.end + 1;
     }
   }
 
   // A gap's quotient is that many zeros and a one. Its remainder follows.
-  void write_gaps(std::span<const uint16_t> offsets, uint32_t divisor) {
+  void write_gaps(std::span<const uint16_t> offsets, uint32_t begin, uint32_t divisor) {
     constexpr uint32_t kMaxStepBits = 32;
     const TruncatedCode code(divisor);
     const uint64_t reciprocal = (uint64_t{1} << 32) / divisor + 1;  // Exact for values of 16 bits.
-    for (uint32_t begin = 0; const uint32_t offset : offsets) {
+    for (const uint32_t offset : offsets) {
       const uint32_t gap = offset - begin;
       const uint32_t quotient = gap * reciprocal >> 32;
       uint32_t zero_count = quotient;
-      for (; zero_count > kMaxStepBits; zero_count -= kMaxStepBits) {
-        write_bits(0, kMaxStepBits);
-      }
-      write_bits(uint64_t{1} << zero_count, zero_count + 1);
-      write_value(gap - quotient * divisor, code);
+      for (; zero_count > kMaxStepBits; zero_count -= kMaxStepBits)
+        [[unlikely]] {
+          write_bits(0, kMaxStepBits);
+        }
+      const Codeword remainder = encode_value(gap - quotient * divisor, code);
+      write_bits((2 * uint64_t{remainder.bits} + 1) << zero_count, zero_count + 1 + remainder.bit_count);
       begin = offset + 1;
     }
   }
@@ -88,12 +118,26 @@ class PostingEncoder {
     return bytes.substr(0, bytes.find_last_not_of('\0') + 1);
   }
 
+  size_t get_bit_count() const { return (output_ - begin_) * 8 + bit_count_; }
+
  private:
-  void write_value(uint32_t value, TruncatedCode code) {
+  struct Codeword {
+    uint32_t bits;
+    uint32_t bit_count;
+  };
+
+  static Codeword encode_value(uint32_t value, TruncatedCode code) {
     const uint32_t is_long = value >= code.short_count ? 1 : 0;
     const uint32_t excess = (value - code.short_count) & -is_long;
-    write_bits((value - (excess + 1) / 2) | (excess % 2) << code.short_bit_count,
-               code.short_bit_count + is_long);
+    return {(value - (excess + 1) / 2) | (excess % 2) << code.short_bit_count,
+            code.short_bit_count + is_long};
+  }
+
+  // Writes no bit if the count offsets fill their range.
+  void write_middle(const uint16_t* offsets, uint32_t count, uint32_t begin, uint32_t end) {
+    const Codeword codeword =
+        encode_value(offsets[count / 2] - begin - count / 2, TruncatedCode(end - begin - count + 1));
+    write_bits(codeword.bits, codeword.bit_count);
   }
 
   char* begin_;
@@ -175,32 +219,73 @@ class PostingDecoder {
   size_t bit_offset_ = 0;
 };
 
-// The result is valid until this thread's next call.
-std::string_view encode_shortest_code(std::span<const uint16_t> offsets, size_t offset_limit) {
+struct CodeSizes {
+  size_t interpolated_bits = 0;
+  size_t golomb_bits = 0;
+};
+
+// offsets has at least kSampleStrideCount elements.
+CodeSizes estimate_code_sizes(std::span<const uint16_t> offsets, uint32_t divisor, char* buffer) {
+  const size_t window_count = offsets.size() / kSampleStrideCount;
+  CodeSizes sizes;
+  for (size_t index = 0; index < window_count; ++index) {
+    const size_t first = (2 * index + 1) * offsets.size() / (2 * window_count) - kSampleWindowCount / 2;
+    const std::span<const uint16_t> window = offsets.subspan(first, kSampleWindowCount);
+    const uint32_t begin = offsets[first - 1] + 1;
+    PostingEncoder interpolated(buffer);
+    interpolated.write_interpolated(window.first(kSampleWindowCount - 1), begin, window.back());
+    // The window's last posting belongs to an upper level, whose range is about four times as large.
+    sizes.interpolated_bits +=
+        interpolated.get_bit_count() + std::bit_width(2 * (window.back() + 1 - begin - kSampleWindowCount));
+    PostingEncoder gaps(buffer);
+    gaps.write_gaps(window, begin, divisor);
+    sizes.golomb_bits += gaps.get_bit_count();
+  }
+  const size_t sample_count = window_count * kSampleWindowCount;
+  return {sizes.interpolated_bits * offsets.size() / sample_count,
+          sizes.golomb_bits * offsets.size() / sample_count};
+}
+
+// Omits a code that a sample shows to be clearly longer than the other, or than max_bytes. Returns nothing if
+// no code is shorter than max_bytes. The result is valid until this thread's next call.
+[[DRIFTLESS_MULTIVERSIONED, gnu::flatten]] std::optional<std::string_view> encode_shortest_code(
+    std::span<const uint16_t> offsets, size_t offset_limit, size_t max_bytes) {
   // A posting takes at most 17 bits of either code, and the quotients add one for each offset at most.
   const size_t capacity = 3 * offsets.size() + get_bitmap_bytes(offset_limit) + 2 * sizeof(uint64_t);
   thread_local std::vector<char> buffer;
   buffer.resize(std::max(buffer.size(), 2 * capacity));
   const bool has_flag = offsets.size() >= kMinGolombCount;
-  PostingEncoder interpolated(buffer.data());
-  interpolated.write_bits(0, has_flag ? 1 : 0);
-  interpolated.write_interpolated(offsets, 0, offset_limit);
-  if (!has_flag) {
-    return interpolated.get_bytes();
+  const uint32_t divisor = has_flag ? compute_golomb_divisor(offsets.size(), offset_limit) : 1;
+  bool tries_interpolated = true;
+  bool tries_gaps = has_flag;
+  if (offsets.size() >= kSampleStrideCount) {
+    const auto [interpolated_bits, golomb_bits] = estimate_code_sizes(offsets, divisor, buffer.data());
+    const size_t max_bits = max_bytes * 9;  // An eighth more, for the error of the sample.
+    tries_interpolated = interpolated_bits < std::min(golomb_bits + offsets.size() / 8, max_bits);
+    tries_gaps = golomb_bits < std::min(interpolated_bits + offsets.size() / 2, max_bits);
   }
-  PostingEncoder gaps(buffer.data() + capacity);
-  gaps.write_bits(1, 1);
-  gaps.write_gaps(offsets, compute_golomb_divisor(offsets.size(), offset_limit));
-  return std::ranges::min(gaps.get_bytes(), interpolated.get_bytes(), {}, &std::string_view::size);
+  std::optional<std::string_view> shortest;
+  if (PostingEncoder gaps(buffer.data()); tries_gaps) {
+    gaps.write_bits(1, 1);
+    gaps.write_gaps(offsets, 0, divisor);
+    shortest = gaps.get_bytes();
+  }
+  if (PostingEncoder interpolated(buffer.data() + capacity); tries_interpolated) {
+    interpolated.write_bits(0, has_flag ? 1 : 0);
+    interpolated.write_interpolated(offsets, 0, offset_limit);
+    const std::string_view bytes = interpolated.get_bytes();
+    shortest = shortest && shortest->size() <= bytes.size() ? shortest : bytes;
+  }
+  return shortest && shortest->size() < max_bytes ? shortest : std::nullopt;
 }
 
 }  // namespace
 
 std::string encode_postings(std::span<const uint16_t> offsets, size_t offset_limit) {
-  const std::string_view code = encode_shortest_code(offsets, offset_limit);
   const size_t max_percent = offsets.size() > offset_limit / 2 ? kMaxDenseCodePercent : kMaxCodePercent;
-  if (code.size() * 100 < get_bitmap_bytes(offset_limit) * max_percent) {
-    return std::string(code);
+  if (const std::optional<std::string_view> code = encode_shortest_code(
+          offsets, offset_limit, (get_bitmap_bytes(offset_limit) * max_percent + 99) / 100)) {
+    return std::string(*code);
   }
   RowBitmap bitmap(offset_limit);
   bitmap.insert_rows(offsets);

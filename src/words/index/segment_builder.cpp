@@ -4,13 +4,15 @@
 
 #include <array>
 #include <climits>
+#include <deque>
 #include <numeric>
 #include <optional>
 #include <utility>
 
+#include "common/concurrency/mutex.h"
 #include "common/hash.h"
-#include "index/multiversioned.h"
 #include "index/store/scratch_vector.h"
+#include "words/index/common_ranks.h"
 #include "words/index/posting_codec.h"
 #include "words/index/segment_vocabulary.h"
 #include "words/index/terms.h"
@@ -40,13 +42,62 @@ constexpr WordId kNoWord = UINT32_MAX;
 constexpr size_t kReservingPassageCount = 8193;
 
 // One word of a passage.
-struct [[gnu::packed]] WordOccurrence {
-  uint32_t successor;  // 1 plus the ID of the next word, or zero at the end of a run.
+struct WordOccurrence {
   uint16_t offset;
+  uint16_t successor;  // The index of the next word among the pair candidates, or else their count.
+};
+
+// The large arrays of a build.
+struct BuildBuffers {
+  ScratchVector<WordId> words;  // The sequences of all passages.
+  ScratchVector<WordOccurrence> occurrences;
+};
+
+// Keeps the buffers between the builds of a load, because zeroing fresh pages would take a tenth of each.
+class BuildBufferPool {
+ public:
+  static BuildBufferPool& get_instance() {
+    static auto& instance = *new BuildBufferPool();
+    return instance;
+  }
+
+  BuildBuffers take_buffers() {
+    const MutexLock lock(mutex_);
+    if (entries_.empty()) {
+      return {};
+    }
+    BuildBuffers buffers = std::move(entries_.back().buffers);
+    entries_.pop_back();
+    return buffers;
+  }
+  void return_buffers(BuildBuffers buffers) {
+    buffers.words.clear();
+    buffers.occurrences.clear();
+    const MutexLock lock(mutex_);
+    entries_.push_back({std::move(buffers), Clock::now()});
+  }
+  // The caller frees the result outside the lock.
+  std::vector<BuildBuffers> take_idle_buffers(TimePoint max_return_time) {
+    std::vector<BuildBuffers> idle_buffers;
+    const MutexLock lock(mutex_);
+    for (; !entries_.empty() && entries_.front().return_time <= max_return_time; entries_.pop_front()) {
+      idle_buffers.push_back(std::move(entries_.front().buffers));
+    }
+    return idle_buffers;
+  }
+
+ private:
+  struct Entry {
+    BuildBuffers buffers;
+    TimePoint return_time;
+  };
+
+  Mutex mutex_;
+  std::deque<Entry> entries_ GUARDED_BY(mutex_);  // The most recent is last.
 };
 
 // offsets do not descend.
-std::span<const uint16_t> remove_duplicates(std::span<uint16_t> offsets) {
+std::span<uint16_t> remove_duplicates(std::span<uint16_t> offsets) {
   size_t count = 0;
   for (int32_t previous = -1; const uint16_t offset : offsets) {
     offsets[count] = offset;
@@ -102,37 +153,16 @@ std::vector<WordId> sort_words(const SegmentVocabulary& words) {
   return ids;
 }
 
-// Encodes the ranks of offsets among the passages that have both words, which halves the size of a pair's
-// list. Returns nothing if those are fewer than min_passage_count.
-[[DRIFTLESS_MULTIVERSIONED]] std::optional<std::string> encode_pair_postings(
-    std::span<const uint16_t> offsets, std::span<const uint64_t> first_word_bits,
-    std::span<const uint64_t> second_word_bits, size_t min_passage_count) {
-  constexpr size_t kWordBits = 64;
-  std::array<uint16_t, kMaxWordSegmentVersionCount / kWordBits> first_ranks;  // NOLINT(*-member-init)
-  size_t common_count = 0;
-  // A bitmap ends with padding.
-  for (size_t index = 0; index < std::min(first_word_bits.size(), first_ranks.size()); ++index) {
-    first_ranks[index] = common_count;
-    common_count += std::popcount(first_word_bits[index] & second_word_bits[index]);
-  }
-  if (common_count < min_passage_count) {
-    return std::nullopt;
-  }
-  std::vector<uint16_t> ranks(offsets.size());
-  for (size_t position = 0; position < offsets.size(); ++position) {
-    const size_t index = offsets[position] / kWordBits;
-    ranks[position] =
-        first_ranks[index] + std::popcount(first_word_bits[index] & second_word_bits[index] &
-                                           ((uint64_t{1} << offsets[position] % kWordBits) - 1));
-  }
-  return encode_postings(ranks, common_count);
-}
-
 }  // namespace
 
 class WordSegmentBuilder::State {
  public:
   State(Version begin, size_t pair_divisor) : begin_(begin), pair_divisor_(pair_divisor) {}
+  ~State() {
+    if (passages_.size() > kReservingPassageCount) {
+      BuildBufferPool::get_instance().return_buffers({std::move(all_words_), std::move(occurrences_)});
+    }
+  }
 
   void add_passage(Version version, std::string_view stored_text) {
     DRIFTLESS_CHECK(version - begin_ < kMaxWordSegmentVersionCount);
@@ -171,14 +201,13 @@ class WordSegmentBuilder::State {
   // Each term goes straight to the writer, in the order of WordTermKind's values.
   Result<std::string> serialize_segment(Version end) {
     const size_t version_count = end - begin_;
+    std::vector<PairCandidate> candidates = list_pair_candidates();
     WordSegmentWriter writer(make_header(end));
-    sort_occurrences();
-    std::vector<FrequentWord> frequent_words;
-    const WordLists word_lists = encode_words(version_count, frequent_words);
+    sort_occurrences(candidates);
+    const WordLists word_lists = encode_words(version_count, candidates);
     write_other_terms({WordTermKind::kLastWord, WordTermKind::kIndexed, WordTermKind::kLength}, version_count,
                       writer);
-    write_pairs(std::move(frequent_words), writer);
-    occurrences_ = ScratchVector<WordOccurrence>();
+    write_pairs(candidates, writer);
     write_other_terms({WordTermKind::kFirstWord}, version_count, writer);
     for (const WordId word : sort_words(words_)) {
       writer.append_term(make_term(WordTermKind::kWord, words_.get_word(word)), word_lists.get_list(word));
@@ -193,13 +222,14 @@ class WordSegmentBuilder::State {
     size_t word_end;  // In all_words_.
   };
 
-  struct FrequentWord {
+  // A word that occurs often enough to have pair terms, unless it repeats itself within its passages.
+  struct PairCandidate {
     WordId id;
-    RowBitmap offsets;
+    std::optional<RowBitmap> offsets;  // Only if enough passages have it.
   };
 
   struct EncodedPair {
-    uint32_t second_index;  // Among the frequent words.
+    uint32_t second_index;  // Among the candidates.
     size_t posting_count;
     std::string bytes;
   };
@@ -222,10 +252,18 @@ class WordSegmentBuilder::State {
 
   void append_sequence() {
     if (passages_.size() == kReservingPassageCount) {
-      all_words_.reserve(all_words_.size() * 9);
+      BuildBuffers buffers = BuildBufferPool::get_instance().take_buffers();
+      // Buffers of about the expected size are not replaced.
+      if (buffers.words.capacity() < all_words_.size() * 8) {
+        buffers.words.reserve(all_words_.size() * 10);
+      }
+      buffers.words.assign(all_words_.begin(), all_words_.end());
+      all_words_ = std::move(buffers.words);
+      occurrences_ = std::move(buffers.occurrences);
     }
     sequence_.push_back(kNoWord);
-    all_words_.insert(all_words_.end(), sequence_.begin(), sequence_.end());
+    all_words_.resize(all_words_.size() + sequence_.size());
+    std::ranges::copy(sequence_, all_words_.end() - std::ssize(sequence_));
     occurrence_ends_.resize(words_.get_word_count() + 1);
     for (uint32_t* const counts = occurrence_ends_.data(); const WordId word : sequence_) {
       ++counts[word + 1];
@@ -261,7 +299,7 @@ class WordSegmentBuilder::State {
     header.set_begin_version(begin_);
     header.set_end_version(end);
     header.set_passage_count(passages_.size());
-    header.set_min_pair_passage_count(compute_min_pair_passage_count());
+    header.set_min_pair_passage_count(min_pair_passage_count_);
     header.set_is_full(is_full());
     for (size_t number = 1; number <= kSampleCount && !passages_.empty(); ++number) {
       const Passage& passage = passages_[(passages_.size() - 1) * number / kSampleCount];
@@ -272,45 +310,71 @@ class WordSegmentBuilder::State {
     return header;
   }
 
+  // Sets min_pair_passage_count_, which it raises in the rare case that 16 bits cannot index the candidates.
+  // Their order is that of the pair terms: no word continues with a byte below their separator.
+  std::vector<PairCandidate> list_pair_candidates() {
+    const std::span<const uint32_t> counts = std::span(occurrence_ends_).subspan(1);
+    const auto is_frequent = [&](uint32_t count) { return count >= min_pair_passage_count_; };
+    min_pair_passage_count_ = compute_min_pair_passage_count();
+    while (std::ranges::count_if(counts, is_frequent) > UINT16_MAX) {
+      min_pair_passage_count_ *= 2;
+    }
+    std::vector<PairCandidate> candidates;
+    for (WordId word = 0; word < counts.size(); ++word) {
+      if (is_frequent(counts[word])) {
+        candidates.push_back({word});
+      }
+    }
+    std::ranges::sort(candidates, {}, [&](const PairCandidate& word) { return words_.get_word(word.id); });
+    return candidates;
+  }
+
   // A counting sort by word, which gives both the words' lists and their pairs.
-  void sort_occurrences() {
-    occurrence_ends_[0] = 0;
-    const uint32_t count = std::reduce(occurrence_ends_.begin(), occurrence_ends_.end());
+  void sort_occurrences(std::span<const PairCandidate> candidates) {
+    // At 1 plus a word's ID, like occurrence_ends_.
+    std::vector<uint16_t> indexes(occurrence_ends_.size(), candidates.size());
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      indexes[candidates[index].id + 1] = index;
+    }
+    // The ends of the runs are sorted too, like a word before all others.
     std::exclusive_scan(occurrence_ends_.begin(), occurrence_ends_.end(), occurrence_ends_.begin(), 0U);
-    occurrences_.resize(count);
+    occurrences_.reserve(all_words_.capacity());
+    occurrences_.resize(all_words_.size());
+    all_words_.push_back(kNoWord);
     uint32_t* const ends = occurrence_ends_.data();
     WordOccurrence* const occurrences = occurrences_.data();
     const WordId* const words = all_words_.data();
-    for (size_t position = 0; const Passage& passage : passages_) {
-      for (const size_t end = passage.word_end; position < end; ++position) {
-        if (words[position] != kNoWord) {
-          WordOccurrence* const output = &occurrences[ends[words[position] + 1]++];
-          __builtin_prefetch(output + 1);
-          *output = {words[position + 1] + 1, passage.offset};
-        }
+    for (size_t position = 0; const Passage passage : passages_) {
+      for (; position < passage.word_end; ++position) {
+        WordOccurrence* const output = &occurrences[ends[words[position] + 1]++];
+        __builtin_prefetch(output + 8);
+        *output = {passage.offset, indexes[words[position + 1] + 1]};
       }
     }
-    all_words_ = ScratchVector<WordId>();
   }
 
   std::span<const WordOccurrence> get_occurrences(WordId word) const {
     return {occurrences_.data() + occurrence_ends_[word], occurrences_.data() + occurrence_ends_[word + 1]};
   }
 
-  // Appends the words that may have pair terms to frequent_words.
-  WordLists encode_words(size_t version_count, std::vector<FrequentWord>& frequent_words) const {
-    const size_t min_passage_count = compute_min_pair_passage_count();
+  // Gives the candidates their offsets.
+  WordLists encode_words(size_t version_count, std::span<PairCandidate> candidates) const {
+    absl::flat_hash_map<WordId, PairCandidate*> candidates_by_id;
+    for (PairCandidate& candidate : candidates) {
+      candidates_by_id[candidate.id] = &candidate;
+    }
     WordLists word_lists(words_.get_word_count());
-    ScratchVector<uint16_t> list;
+    std::vector<uint16_t> list(passages_.size() + 1);
     for (WordId word = 0; word < words_.get_word_count(); ++word) {
-      list.resize(get_occurrences(word).size());
-      std::ranges::transform(get_occurrences(word), list.begin(),
-                             [](WordOccurrence occurrence) { return occurrence.offset; });
-      const std::span<const uint16_t> offsets = remove_duplicates(list);
-      word_lists.append_list({offsets.size(), encode_postings(offsets, version_count)});
-      if (offsets.size() >= min_passage_count) {
-        frequent_words.emplace_back(FrequentWord{word, RowBitmap(version_count)})
-            .offsets.insert_rows(offsets);
+      size_t count = 0;
+      for (int32_t previous = -1; const WordOccurrence occurrence : get_occurrences(word)) {
+        list[count] = occurrence.offset;
+        count += occurrence.offset != std::exchange(previous, occurrence.offset) ? 1 : 0;
+      }
+      const std::span<const uint16_t> offsets(list.data(), count);
+      word_lists.append_list({count, encode_postings(offsets, version_count)});
+      if (count >= min_pair_passage_count_) {
+        candidates_by_id[word]->offsets.emplace(version_count).insert_rows(offsets);
       }
     }
     return word_lists;
@@ -332,51 +396,49 @@ class WordSegmentBuilder::State {
   }
 
   // Sorts each frequent word's occurrences by their successor. Unlike a hash table of all pairs, that stays
-  // in the cache.
-  void write_pairs(std::vector<FrequentWord> frequent_words, WordSegmentWriter& writer) const {
-    const size_t min_passage_count = compute_min_pair_passage_count();
-    // This is also the order of the pair terms: no word continues with a byte below their separator.
-    std::ranges::sort(frequent_words, {}, [&](const FrequentWord& word) { return words_.get_word(word.id); });
-    // All other words get the index after the last. Sorting them too is faster than a branch.
-    const uint32_t other_index = frequent_words.size();
-    std::vector<uint32_t> indexes(words_.get_word_count() + 1, other_index);  // By successor.
-    for (uint32_t index = 0; index < other_index; ++index) {
-      indexes[frequent_words[index].id + 1] = index;
-    }
+  // in the cache. A pair's list has the ranks of its offsets among the passages with both words, which halves
+  // its size.
+  void write_pairs(const std::vector<PairCandidate>& candidates, WordSegmentWriter& writer) const {
+    // All other words have the index after the last. Sorting them too is faster than a branch.
+    const uint32_t other_index = candidates.size();
     std::vector<uint32_t> list_ends(other_index + 1);  // By index. Zero between words.
     std::vector<uint32_t> second_indexes(other_index + 2);
     ScratchVector<uint16_t> lists;
     std::vector<EncodedPair> pairs;
-    for (const FrequentWord& first : frequent_words) {
+    CommonRanks ranks;
+    for (const PairCandidate& first : candidates) {
+      if (!first.offsets) {
+        continue;
+      }
       const std::span<const WordOccurrence> occurrences = get_occurrences(first.id);
       size_t second_count = 0;
       for (const WordOccurrence occurrence : occurrences) {
-        const uint32_t index = second_indexes[second_count] = indexes[occurrence.successor];
-        second_count += list_ends[index]++ == 0 ? 1 : 0;
+        second_indexes[second_count] = occurrence.successor;
+        second_count += list_ends[occurrence.successor]++ == 0 ? 1 : 0;
       }
       for (uint32_t end = 0; const uint32_t index : std::span(second_indexes).first(second_count)) {
         end += std::exchange(list_ends[index], end);
       }
       lists.resize(occurrences.size());
       for (const WordOccurrence occurrence : occurrences) {
-        lists[list_ends[indexes[occurrence.successor]]++] = occurrence.offset;
+        lists[list_ends[occurrence.successor]++] = occurrence.offset;
       }
       for (uint32_t end = 0; const uint32_t index : std::span(second_indexes).first(second_count)) {
         const uint32_t begin = std::exchange(end, std::exchange(list_ends[index], 0));
-        if (index == other_index) {
+        if (index == other_index || !candidates[index].offsets) {
           continue;
         }
-        const auto offsets = remove_duplicates(std::span(lists).subspan(begin, end - begin));
-        if (std::optional<std::string> bytes =
-                encode_pair_postings(offsets, first.offsets.get_words(),
-                                     frequent_words[index].offsets.get_words(), min_passage_count)) {
-          pairs.push_back({index, offsets.size(), std::move(*bytes)});
+        if (const size_t common_count = ranks.assign_bitmaps(*first.offsets, *candidates[index].offsets);
+            common_count >= min_pair_passage_count_) {
+          const std::span<uint16_t> offsets = remove_duplicates(std::span(lists).subspan(begin, end - begin));
+          ranks.rank_offsets(offsets);
+          pairs.push_back({index, offsets.size(), encode_postings(offsets, common_count)});
         }
       }
       std::ranges::sort(pairs, {}, &EncodedPair::second_index);
       for (const EncodedPair& pair : pairs) {
         writer.append_term(
-            make_pair_term(words_.get_word(first.id), words_.get_word(frequent_words[pair.second_index].id)),
+            make_pair_term(words_.get_word(first.id), words_.get_word(candidates[pair.second_index].id)),
             {pair.posting_count, pair.bytes});
       }
       pairs.clear();
@@ -386,6 +448,7 @@ class WordSegmentBuilder::State {
   const CharacterTable& characters_ = get_word_characters();
   const Version begin_;
   const size_t pair_divisor_;
+  size_t min_pair_passage_count_ = 0;  // Set by list_pair_candidates().
   size_t text_bytes_ = 0;
   size_t build_bytes_ = 0;  // The estimated peak, up to the end of serialize_segment().
   // The words that may get a bitmap, as of that many occurrences.
@@ -406,6 +469,10 @@ WordSegmentBuilder::WordSegmentBuilder(Version begin, size_t pair_divisor)
     : state_(std::make_unique<State>(begin, pair_divisor)) {}
 
 WordSegmentBuilder::~WordSegmentBuilder() = default;
+
+size_t WordSegmentBuilder::free_idle_buffers(TimePoint max_use_time) {
+  return BuildBufferPool::get_instance().take_idle_buffers(max_use_time).size();
+}
 
 void WordSegmentBuilder::add_passage(Version version, std::string_view stored_text) {
   state_->add_passage(version, stored_text);

@@ -19,6 +19,10 @@ class WordSegmentBuilder {
   explicit WordSegmentBuilder(Version begin, size_t pair_divisor = kDefaultPairDivisor);
   ~WordSegmentBuilder();
 
+  // The builders of large segments leave their buffers to later ones. This frees those that were last used
+  // until max_use_time, and returns for how many builders they sufficed. It is thread-safe.
+  static size_t free_idle_buffers(TimePoint max_use_time);
+
   // Versions ascend, and are below begin + kMaxWordSegmentVersionCount.
   void add_passage(Version version, std::string_view stored_text);
   // True once the texts, or the memory that their segment takes to build, have reached their limit.

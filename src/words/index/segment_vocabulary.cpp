@@ -63,13 +63,25 @@ WordId SegmentVocabulary::insert_word(const ShortWord& key, std::string_view wor
   }
   find_slot(key) = {key.head, key.tail, id};
   if (2 * words_.size() > slots_.size()) {
-    for (const ShortWord& old : std::exchange(slots_, std::vector<ShortWord>(2 * slots_.size()))) {
-      if (old.head != 0) {
-        find_slot(old) = old;
-      }
-    }
+    grow_slots();
   }
   return id;
+}
+
+// The frequent words tend to have the first IDs. In this order they get their first slot.
+void SegmentVocabulary::grow_slots() {
+  std::vector<ShortWord> by_id(words_.size());
+  for (const ShortWord& word : slots_) {
+    if (word.head != 0) {
+      by_id[word.id] = word;
+    }
+  }
+  slots_.assign(2 * slots_.size(), {});
+  for (const ShortWord& word : by_id) {
+    if (word.head != 0) {
+      find_slot(word) = word;
+    }
+  }
 }
 
 WordId SegmentVocabulary::add_word(std::string_view word) {
@@ -84,14 +96,27 @@ void SegmentVocabulary::add_tokens(const TokenGraph& graph, std::vector<WordId>&
   }
   const char* const begin = graph.get_token(0).data();
   token_bytes_.assign(begin, graph.get_token(token_count - 1).end()).append(kMaxShortWordBytes, '\0');
-  token_keys_.resize(token_count);
+  token_keys_.resize(std::max<size_t>(token_keys_.size(), token_count));
+  ids.resize(ids.size() + token_count);
+  // Locals, which the stores cannot alias.
+  WordId* const output = &*(ids.end() - token_count);
+  ShortWord* const keys = token_keys_.data();
+  const char* bytes = token_bytes_.data();
   for (TokenNode node = 0; node < token_count; ++node) {
-    const std::string_view token = graph.get_token(node);
-    token_keys_[node] = load_short_word({&token_bytes_[token.data() - begin], token.size()});
-    __builtin_prefetch(&slots_[get_first_slot(token_keys_[node])]);
+    const size_t size_bytes = graph.get_token(node).size();
+    ShortWord key = load_short_word({std::exchange(bytes, bytes + size_bytes), size_bytes});
+    key.id = get_first_slot(key);
+    __builtin_prefetch(&slots_[key.id]);
+    // A long word matches no slot, since only an empty one has such a head, and none has a tail too.
+    keys[node] = size_bytes <= kMaxShortWordBytes ? key : ShortWord{0, 1, key.id};
   }
   for (TokenNode node = 0; node < token_count; ++node) {
-    ids.push_back(add_word(token_keys_[node], graph.get_token(node)));
+    const ShortWord& slot = slots_[keys[node].id];
+    output[node] = slot.id;
+    if (((slot.head ^ keys[node].head) | (slot.tail ^ keys[node].tail)) != 0) [[unlikely]] {
+      const std::string_view token = graph.get_token(node);
+      output[node] = keys[node].head != 0 ? add_word(keys[node], token) : insert_word({}, token);
+    }
   }
 }
 

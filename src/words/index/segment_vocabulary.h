@@ -40,13 +40,14 @@ class SegmentVocabulary {
   ShortWord& find_slot(const ShortWord& word);
   WordId add_word(const ShortWord& key, std::string_view word);
   WordId insert_word(const ShortWord& key, std::string_view word);
+  void grow_slots();
 
   std::deque<std::string> words_;
   size_t text_bytes_ = 0;  // Of words_.
   std::vector<ShortWord> slots_ = std::vector<ShortWord>(256);
   absl::flat_hash_map<absl::string_view, WordId> long_word_ids_;
   std::string token_bytes_;
-  std::vector<ShortWord> token_keys_;
+  std::vector<ShortWord> token_keys_;  // Each has the index of its first slot in place of an ID.
 };
 
 }  // namespace driftless

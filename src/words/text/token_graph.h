@@ -12,6 +12,8 @@
 #include <string_view>
 #include <vector>
 
+#include "words/text/avx512.h"
+
 namespace driftless {
 
 // Raise it with each change of the tokens of any text, so that the word index is rebuilt.
@@ -32,6 +34,9 @@ struct TextRange {
 // Reuses its buffers between texts.
 class TokenGraph {
  public:
+  TokenGraph() = default;
+  explicit TokenGraph(bool uses_avx512) : uses_avx512_(uses_avx512) {}
+
   void clear();
   // Appends the tokens of a stored text. No token continues from the passage before.
   void append_passage(std::string_view stored_text);
@@ -103,6 +108,7 @@ class TokenGraph {
 
   absl::InlinedVector<TokenNode, 4> list_skip_closure(TokenNode node) const;
 
+  bool uses_avx512_ = has_avx512_bit_instructions();
   std::vector<char> bytes_;  // It only grows, so it may extend past the last token.
   std::vector<uint32_t> token_offsets_{0};
   std::vector<Join> joins_;  // Ordered by begin.

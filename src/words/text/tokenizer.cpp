@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <numeric>
 #include <optional>
 #include <ranges>
 #include <utility>
@@ -81,6 +82,11 @@ struct ByteBlock {
   std::array<char, kSize + kVectorBytes> lowercase{};  // Valid for the word bytes.
 };
 
+[[DRIFTLESS_AVX512_BIT_INSTRUCTIONS]] uint64_t find_byte_range(__m512i bytes, char first, char last) {
+  return _mm512_cmple_epu8_mask(_mm512_sub_epi8(bytes, _mm512_set1_epi8(first)),
+                                _mm512_set1_epi8(static_cast<char>(last - first)));
+}
+
 bool is_amount_sign(int32_t code_point) {
   return code_point < 0x80
              ? code_point == '$' || code_point == '%'
@@ -154,7 +160,7 @@ class TokenGraph::Tokenizer {
     }
     while (!text.empty()) {
       if (state_ == State::kBetweenTokens && !hyphenated_word_) {
-        read_plain_words(text);
+        graph_.uses_avx512_ ? read_plain_words_with_avx512(text) : read_plain_words(text);
       }
       if (!text.empty()) {
         read_character(consume_code_point(text));
@@ -188,6 +194,58 @@ class TokenGraph::Tokenizer {
       follows_digit = block.digits >> (ByteBlock::kSize - 1) != 0;
     }
     state_ = is_in_word ? State::kInWord : State::kBetweenTokens;
+  }
+
+  // The same as read_plain_words, without a loop over the words.
+  [[DRIFTLESS_AVX512_BIT_INSTRUCTIONS]] void read_plain_words_with_avx512(std::string_view& text) {
+    constexpr size_t kMaxBlockTokenCount = ByteBlock::kSize / 2;
+    static constexpr auto kIndexes = [] {
+      std::array<uint8_t, ByteBlock::kSize> indexes{};
+      std::iota(indexes.begin(), indexes.end(), 0);
+      return indexes;
+    }();
+    std::array<uint32_t, 8 * kMaxBlockTokenCount> token_ends;  // NOLINT(*-member-init): written first.
+    uint32_t* token_end = token_ends.data();
+    const auto append_token_ends = [&] {
+      graph_.token_offsets_.insert(graph_.token_offsets_.end(), token_ends.data(), token_end);
+      token_end = token_ends.data();
+    };
+    uint64_t is_in_word = 0;
+    uint64_t follows_digit = 0;
+    for (size_t size = ByteBlock::kSize; size == ByteBlock::kSize; text.remove_prefix(size)) {
+      const __m512i bytes = _mm512_maskz_loadu_epi8(
+          _bzhi_u64(~uint64_t{0}, std::min(text.size(), ByteBlock::kSize)), text.data());
+      const __m512i lowered = bytes | _mm512_set1_epi8(0x20);
+      const uint64_t digits = find_byte_range(bytes, '0', '9');
+      const uint64_t digit_separators = find_byte_range(bytes | _mm512_set1_epi8(2), '.', '.');  // And ",".
+      const uint64_t rule_bytes = ~(find_byte_range(bytes, ' ', '~') | find_byte_range(bytes, '\n', '\n')) |
+                                  find_byte_range(bytes, '$', '%') | find_byte_range(bytes, '-', '-') |
+                                  (digit_separators & (digits << 1 | follows_digit));
+      size = std::countr_zero(rule_bytes);
+      const uint64_t plain_bytes = (rule_bytes - 1) & ~rule_bytes;
+      const uint64_t word_bytes = (find_byte_range(lowered, 'a', 'z') | digits) & plain_bytes;
+      _mm512_storeu_si512(reserve_bytes(ByteBlock::kSize), _mm512_maskz_compress_epi8(word_bytes, lowered));
+
+      // Without the other bytes, each separator that ends a word has the index of that end plus its own rank.
+      const uint64_t separators = (word_bytes << 1 | is_in_word) & ~word_bytes & plain_bytes;
+      const __m512i indexes = _mm512_loadu_si512(kIndexes.data());
+      const __m512i ends = _mm512_sub_epi8(
+          _mm512_maskz_compress_epi8(_pext_u64(separators, word_bytes | separators), indexes), indexes);
+      const __m512i base = _mm512_set1_epi32(static_cast<int>(byte_count_));
+      _mm512_storeu_si512(token_end,
+                          _mm512_add_epi32(base, _mm512_cvtepu8_epi32(_mm512_castsi512_si128(ends))));
+      _mm512_storeu_si512(token_end + kMaxBlockTokenCount / 2,
+                          _mm512_add_epi32(base, _mm512_cvtepu8_epi32(_mm512_extracti32x4_epi32(ends, 1))));
+      token_end += std::popcount(separators);
+      if (token_end > token_ends.end() - kMaxBlockTokenCount) {
+        append_token_ends();
+      }
+      byte_count_ += std::popcount(word_bytes);
+      is_in_word = size == 0 ? is_in_word : word_bytes >> (size - 1) & 1;
+      follows_digit = digits >> (ByteBlock::kSize - 1);
+    }
+    append_token_ends();
+    state_ = is_in_word != 0 ? State::kInWord : State::kBetweenTokens;
   }
 
   // Appends each run of word_bytes, and ends its token unless it reaches size.
