@@ -26,12 +26,10 @@ void measure_table(std::span<const TrainingText> sample, std::span<const Trainin
   const double training_seconds = measure_processor_seconds([&] { bytes = train_symbol_table(sample); });
   const std::unique_ptr<const SymbolTable> table = SymbolTable::parse_bytes(bytes);
   const SymbolEncoder encoder(*table);
+  std::vector<std::string_view> views(texts.size());
+  std::ranges::transform(texts, views.begin(), &TrainingText::text);
   std::vector<std::string> frames;
-  const double encoding_seconds = measure_processor_seconds([&] {
-    for (const TrainingText& text : texts) {
-      frames.emplace_back(encoder.encode_text(text.text));
-    }
-  });
+  const double encoding_seconds = measure_processor_seconds([&] { frames = encoder.encode_texts(views); });
   size_t text_bytes = 0;
   size_t frame_bytes = 0;
   const double decoding_seconds = measure_processor_seconds([&] {

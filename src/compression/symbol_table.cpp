@@ -1,9 +1,9 @@
 #include "compression/symbol_table.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <utility>
+
+#include "compression/huge_mapping.h"
 
 namespace driftless {
 namespace {
@@ -45,20 +45,10 @@ std::string SymbolTable::serialize_counts(SymbolCounts counts) {
   return bytes.append(shared_sizes).append(suffix_sizes).append(suffixes);
 }
 
-// Decoding waits mostly for the TLB. The extents and the frequent symbols come first, so one huge page holds
-// nearly all that it reads. The rest has small pages, which waste no memory.
+// The extents and the frequent symbols come first, so one huge page holds nearly all that decoding reads.
 char* SymbolTable::map_symbols(std::span<const SymbolExtent> extents, size_t size_bytes) {
-  constexpr size_t kHugePageBytes = size_t{2} << 20;
-  const size_t huge_bytes = (extents.size_bytes() + size_bytes) / kHugePageBytes * kHugePageBytes;
-  const size_t mapping_bytes = huge_bytes + kHugePageBytes;  // Linux aligns a mapping of such a size.
-  void* const memory =
-      mmap(nullptr, mapping_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) {
-    throw std::bad_alloc();
-  }
-  mapping_.reset(memory, [mapping_bytes](void* address) { munmap(address, mapping_bytes); });
-  madvise(memory, mapping_bytes, MADV_NOHUGEPAGE);
-  madvise(memory, huge_bytes, MADV_HUGEPAGE);
+  mapping_ = map_huge_pages(extents.size_bytes() + size_bytes);
+  void* const memory = mapping_.get();
   extents_ = {static_cast<SymbolExtent*>(memory), extents.size()};
   char* const bytes =
       reinterpret_cast<char*>(std::ranges::copy(extents, static_cast<SymbolExtent*>(memory)).out);

@@ -72,7 +72,7 @@ std::vector<std::string_view> list_candidates(std::span<const TrainingText> text
     sequences.clear();
     SymbolTrie::Match previous;
     for (size_t begin = 0, previous_begin = 0; begin < atoms.get_count();) {
-      const SymbolTrie::Match match = trie.find_longest_match(atoms, begin);
+      const SymbolTrie::Match match = trie.find_longest_match(atoms, begin, atoms.get_count());
       if (match.symbol == SymbolTrie::kNoSymbol) {
         sequences.push_back({begin, match.end, atoms.extend_hash(0, begin)});
         counter.prefetch_key(sequences.back().key);
@@ -106,7 +106,7 @@ SymbolCounts count_uses(std::span<const TrainingText> texts, std::span<const std
     trie.prefetch_nodes(atoms);
     std::optional<size_t> context;  // Set within a literal.
     for (size_t begin = 0; begin < atoms.get_count();) {
-      const auto [symbol, end] = trie.find_longest_match(atoms, begin);
+      const auto [symbol, end] = trie.find_longest_match(atoms, begin, atoms.get_count());
       if (symbol == SymbolTrie::kNoSymbol) {
         counts.literal_count += context ? 0 : 1;
         for (const uint8_t byte : atoms.get_bytes(begin, end)) {

@@ -13,18 +13,27 @@ namespace driftless {
 // Reuses its buffers between texts.
 class TextAtoms {
  public:
-  void split_text(std::string_view text);
+  void clear() { count_ = 0; }
+  // No atom spans two texts.
+  void append_text(std::string_view text);
+  void split_text(std::string_view text) {
+    clear();
+    append_text(text);
+  }
 
   size_t get_count() const { return count_; }
-  // The bytes of the atoms from begin to before end. 16 readable bytes follow them.
+  // The bytes of the atoms from begin to before end. 32 readable bytes follow them.
   std::string_view get_bytes(size_t begin, size_t end) const {
     return {text_.data() + offsets_[begin], offsets_[end] - offsets_[begin]};
   }
   // Returns the hash of a sequence of atoms that ends with the one at index, given that of the others. The
   // empty sequence has the hash 0.
-  uint64_t extend_hash(uint64_t hash, size_t index) const {
-    return (hash + (hash >> 29) + hashes_[index]) * 0x9E3779B97F4A7C15;
+  uint64_t extend_hash(uint64_t hash, size_t index) const { return combine_hashes(hash, hashes_[index]); }
+  static uint64_t combine_hashes(uint64_t sequence_hash, uint64_t atom_hash) {
+    return (sequence_hash + (sequence_hash >> 29) + atom_hash) * 0x9E3779B97F4A7C15;
   }
+  // By atom. One more element is readable.
+  const uint64_t* get_hashes() const { return hashes_.data(); }
 
  private:
   std::vector<char> text_;

@@ -83,7 +83,7 @@ PassageRuns::PassageRuns(const PassageRunList& runs) {
   bytes_.shrink_to_fit();
 }
 
-PassageRuns PassageRuns::extract_runs(TextRows& rows) {
+PassageRuns PassageRuns::find_runs(const TextRows& rows) {
   struct Row {
     std::optional<RowFields> fields;
     std::optional<PassageLocation> location;
@@ -119,6 +119,11 @@ PassageRuns PassageRuns::extract_runs(TextRows& rows) {
       runs.add_run(rows[begin].first, end - begin, {.metadata = parsed[begin].fields->metadata});
     }
   }
+  return runs;
+}
+
+PassageRuns PassageRuns::extract_runs(TextRows& rows) {
+  PassageRuns runs = find_runs(rows);
   for (auto& [version, row] : rows) {
     row = std::string(runs.strip_row(version, row));
   }

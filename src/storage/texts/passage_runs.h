@@ -25,6 +25,7 @@ class PassageRuns {
   PassageRuns() = default;
   explicit PassageRuns(const PassageRunList& runs);
 
+  static PassageRuns find_runs(const TextRows& rows);
   // Finds the runs of rows, and converts each row into its stored form.
   static PassageRuns extract_runs(TextRows& rows);
   // The versions of later follow those of the earlier runs.

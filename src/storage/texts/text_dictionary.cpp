@@ -38,6 +38,14 @@ std::string_view compress_with_zstd(std::string_view row, std::string_view dicti
   return {buffer.data(), size_bytes};
 }
 
+// Returns symbol_frame, or a shorter frame of zstd.
+std::string_view choose_frame(std::string_view row, std::string_view symbol_frame) {
+  if (symbol_frame.size() * 2 < row.size() && row.size() < kMinRepetitiveRowBytes) {
+    return symbol_frame;
+  }
+  return std::ranges::min(symbol_frame, compress_with_zstd(row, ""), {}, &std::string_view::size);
+}
+
 }  // namespace
 
 TextDictionaryPointer TextDictionary::load(const proto::PackDictionary& message) {
@@ -109,11 +117,20 @@ std::string_view TextCompressor::compress_row(std::string_view row) const {
   if (!encoder_) {
     return compress_with_zstd(row, dictionary_->zstd_dictionary_);
   }
-  const std::string_view frame = encoder_->encode_text(row);
-  if (frame.size() * 2 < row.size() && row.size() < kMinRepetitiveRowBytes) {
-    return frame;
+  return choose_frame(row, encoder_->encode_text(row));
+}
+
+std::vector<std::string> TextCompressor::compress_rows(std::span<const std::string_view> rows) const {
+  std::vector<std::string> frames =
+      encoder_ ? encoder_->encode_texts(rows) : std::vector<std::string>(rows.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const std::string_view frame =
+        encoder_ ? choose_frame(rows[index], frames[index]) : compress_row(rows[index]);
+    if (frame.data() != frames[index].data()) {
+      frames[index] = std::string(frame);
+    }
   }
-  return std::ranges::min(frame, compress_with_zstd(row, ""), {}, &std::string_view::size);
+  return frames;
 }
 
 uint32_t TextCompressor::measure_size_permille(std::span<const std::string> rows) const {

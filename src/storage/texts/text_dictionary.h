@@ -57,6 +57,8 @@ class TextCompressor {
 
   // The frame is not empty, and is valid until this thread's next call.
   std::string_view compress_row(std::string_view row) const;
+  // The same for many rows, and faster.
+  std::vector<std::string> compress_rows(std::span<const std::string_view> rows) const;
   // Returns the compressed size of rows, per thousand bytes.
   uint32_t measure_size_permille(std::span<const std::string> rows) const;
   // The dictionary must have symbols.

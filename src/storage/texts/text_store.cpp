@@ -29,10 +29,14 @@ struct CompressedGroup {
 };
 
 CompressedGroup compress_group(const TextCompressor& compressor, TextRows rows) {
-  PassageRuns runs = PassageRuns::extract_runs(rows);
-  for (auto& [version, row] : rows) {
-    row = std::string(compressor.compress_row(row));
-    row.shrink_to_fit();
+  PassageRuns runs = PassageRuns::find_runs(rows);
+  std::vector<std::string_view> stored_forms;
+  stored_forms.reserve(rows.size());
+  for (const auto& [version, row] : rows) {
+    stored_forms.push_back(runs.strip_row(version, row));
+  }
+  for (size_t index = 0; std::string & frame : compressor.compress_rows(stored_forms)) {
+    rows[index++].second.swap(frame);
   }
   return {std::move(rows), std::move(runs)};
 }

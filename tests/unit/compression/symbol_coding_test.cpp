@@ -57,6 +57,24 @@ TEST(SymbolCodingTest, decodes_any_text_with_a_table_of_any_sample) {
   }
 }
 
+TEST(SymbolCodingTest, encodes_a_batch_like_each_of_its_texts) {
+  std::mt19937 random(3);
+  for (const size_t sample_count : {0, 5, 3000}) {
+    const auto table = SymbolTable::parse_bytes(train_symbol_table(generate_sample(random, sample_count)));
+    const SymbolEncoder encoder(*table);
+    for (const size_t text_count : {0, 1, 2, 7, 2000}) {
+      std::vector<std::string> texts(text_count);
+      std::ranges::generate(texts, [&] { return generate_text(random); });
+      const std::vector<std::string> frames =
+          encoder.encode_texts(std::vector<std::string_view>(texts.begin(), texts.end()));
+      ASSERT_EQ(frames.size(), text_count);
+      for (size_t index = 0; index < text_count; ++index) {
+        ASSERT_EQ(frames[index], encoder.encode_text(texts[index])) << index;
+      }
+    }
+  }
+}
+
 TEST(SymbolCodingTest, learns_what_several_sources_share_and_nothing_that_one_repeats) {
   const std::string clause = " shall be governed by the laws of Delaware";
   std::vector<TrainingText> texts;
