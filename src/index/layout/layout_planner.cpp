@@ -10,6 +10,10 @@ namespace {
 // Finding a shard's unflushed rows costs a search as much as scanning this many.
 constexpr size_t kRowsPerUnflushedShard = 16;
 constexpr double kSmallLayoutFlushCount = 32;
+// Of the node's rows, and relative to load_flush_row_count. See journal/load-processor-time.md.
+constexpr double kLoadFlushShare = 0.25;
+constexpr size_t kMaxLoadFlushFactor = 11;
+constexpr double kMaxLoadDeletedShare = 0.02;
 // A layout is rebuilt when less than the first share of its rows is left. Below the second, its memory takes
 // precedence over bulk writes, compactions and restores.
 constexpr double kMinLiveShare = 0.75;
@@ -246,6 +250,17 @@ double LayoutPlanner::get_max_row_count(double total_row_count) const {
                   options_.max_layout_share * total_row_count);
 }
 
+// The flushes grow with the node, so that their layouts are few enough for the merges after the load.
+size_t LayoutPlanner::get_load_flush_row_count() const {
+  const size_t min_row_count = options_.cells.load_flush_row_count;
+  // Rows that replace others get small flushes, because the layouts still hold the old rows.
+  if (budget_.held_count > (1 + kMaxLoadDeletedShare) * budget_.live_count) {
+    return min_row_count;
+  }
+  return std::clamp(static_cast<size_t>(kLoadFlushShare * budget_.live_count), min_row_count,
+                    kMaxLoadFlushFactor * min_row_count);
+}
+
 void LayoutPlanner::start_flushes(const WriteActivity& activity, TimePoint now) {
   const CellLayoutOptions& options = options_.cells;
   std::vector<Member*> written_members;
@@ -277,8 +292,7 @@ void LayoutPlanner::start_flushes(const WriteActivity& activity, TimePoint now) 
     written_members.push_back(&member);
   }
   const bool is_loading = activity.is_loading && activity.rows_per_second > 0;
-  if (has_warm_up ||
-      cost_row_count >= (is_loading ? options.load_flush_row_count : options.flush_row_count)) {
+  if (has_warm_up || cost_row_count >= (is_loading ? get_load_flush_row_count() : options.flush_row_count)) {
     start_flush(LayoutJob::Kind::kFlush, written_members, options_.max_layout_row_count);
   }
   if (!restored_members.empty()) {

@@ -117,6 +117,7 @@ class LayoutPlanner {
 
   // The most rows that a layout may have on a node with total_row_count.
   double get_max_row_count(double total_row_count) const;
+  size_t get_load_flush_row_count() const;
   void start_flushes(const WriteActivity& activity, TimePoint now);
   void start_restore_flush(std::span<Member* const> restored_members, TimePoint now);
   void start_flush(LayoutJob::Kind kind, std::span<Member* const> members, size_t max_row_count);

@@ -351,6 +351,7 @@ TEST(SharedLayoutsTest, a_load_defers_merges_and_reports_their_rows_until_it_end
   rows.index.set_scorer(corpus.get_scorer());
   const auto member = std::make_shared<LayoutMember>();
   planner.add_member(member);
+  size_t layout_count = 0;
   const auto finish_jobs = [&](bool is_loading) {
     for (bool has_worked = true; std::exchange(has_worked, false);) {
       planner.update_plan({.rows_per_second = is_loading ? 1000.0 : 0, .is_loading = is_loading},
@@ -362,15 +363,18 @@ TEST(SharedLayoutsTest, a_load_defers_merges_and_reports_their_rows_until_it_end
         has_worked = true;
       }
     }
-    return planner.take_changed_layouts()->layouts.size();
+    const LayoutSetPointer changed = planner.take_changed_layouts();
+    return layout_count = changed ? changed->layouts.size() : layout_count;
   };
-  for (size_t flush_count = 1; flush_count <= 15; ++flush_count) {
+  // From the fifth on, a flush waits for a quarter of all rows.
+  const std::array<size_t, 15> expected_layout_counts{1, 2, 3, 4, 4, 5, 5, 6, 6, 6, 7, 7, 7, 7, 8};
+  for (size_t step = 0; step < expected_layout_counts.size(); ++step) {
     for (size_t row = 0; row < options.cells.load_flush_row_count; ++row) {
-      rows.put(fmt::format("{}-{}", flush_count, row), corpus.generate_passage(), "{}", 0);
+      rows.put(fmt::format("{}-{}", step, row), corpus.generate_passage(), "{}", 0);
     }
     rows.index.publish();
     member->add_snapshot(rows.index.peek_snapshot());
-    ASSERT_EQ(finish_jobs(/*is_loading=*/true), flush_count <= 10 ? flush_count : flush_count - 10);
+    ASSERT_EQ(finish_jobs(/*is_loading=*/true), expected_layout_counts[step]) << step;
   }
   EXPECT_EQ(planner.count_rows_awaiting_layout(member->get_id()), 15 * options.cells.load_flush_row_count);
   EXPECT_EQ(finish_jobs(/*is_loading=*/false), 1);
