@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "common/concurrency/idle_class.h"
+#include "common/concurrency/pacer.h"
 #include "common/concurrency/thread_pool.h"
 #include "common/files/file.h"
 #include "common/json.h"
@@ -191,7 +191,7 @@ struct DriftService::State {
   std::map<SpaceId, std::filesystem::file_time_type> checked_write_times;  // Used by check_model_files only.
   TimePoint next_model_read_time;                                          // Likewise.
   ThreadPool witness_pool;
-  ThreadPool backfill_pool{"drift-backfill", 1, set_idle_priority};
+  ThreadPool backfill_pool{"drift-backfill", 1, set_deferrable_priority};
   // Tasks of this pool never wait for a peer, so processes cannot wait for each other in a cycle.
   ThreadPool arbiter_pool{"drift-arbiter", 2};
   ThreadPool dispute_pool{"drift-dispute", 1};

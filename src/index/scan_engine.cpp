@@ -118,6 +118,10 @@ class ScanEngine::State {
       }
       // A callback can take a millisecond, for which no step may wait. Another thread takes the next task.
       const bool has_results = scheduler_.has_finished_searches();
+      if (const Duration delay = scheduler_.get_queueing_delay(now); delay > Duration::zero()) {
+        statistics_.wait_time += delay;
+        ++statistics_.wait_count;
+      }
       has_task = !has_results && scheduler_.take_task(now, task);
       const bool needs_another_thread =
           (has_task || has_results) && scheduler_.count_queued_searches() > idle_threads_.get_waking_count();

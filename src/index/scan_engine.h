@@ -19,6 +19,9 @@ struct ScanEngineOptions {
 
 struct ScanStatistics {
   Duration task_time{};  // Of all threads.
+  // Sums get_queueing_delay() over the times at which a thread found an ordinary search waiting.
+  Duration wait_time{};
+  uint64_t wait_count = 0;
   // The rest are counts of pairs of a row and a query.
   uint64_t scanned_pair_count = 0;  // Compared without bounds.
   uint64_t covered_pair_count = 0;  // Searched through a layout. The counts below are part of these.

@@ -1,6 +1,6 @@
 #include "node/export_service.h"
 
-#include "common/concurrency/idle_class.h"
+#include "common/concurrency/pacer.h"
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/metrics.h"
@@ -63,7 +63,7 @@ Error make_no_replica_error(uint32_t shard) {
 ExportService::ExportService(ReplicaHost& host, const KeyReplica& keys, EventLoop& loop, size_t thread_count)
     : host_(host),
       loop_(loop),
-      export_pool_("export", thread_count, set_idle_priority),
+      export_pool_("export", thread_count, set_deferrable_priority),
       repository_service_(host, keys, loop, thread_count) {
   release_expired_views();
 }

@@ -74,6 +74,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
 
 // The loop stops last, because the other threads may be waiting for its replies.
 NodeInstance::~NodeInstance() {
+  SearchDelayMonitor::stop();
   control_.stop();
   erasure_service_.stop();
   migration_service_.stop();
@@ -102,6 +103,9 @@ Result<std::string> NodeInstance::start() {
         load_model_or_default(options_.model_path).and_then([this](const ModelBundlePointer& bundle) {
           return drift_.add_model(*bundle);
         }));
+  }
+  if (options_.is_repair_throttled) {
+    search_delay_monitor_.start(options_.scan.thread_count);
   }
   control_.register_methods(server_);
   drift_.register_methods(server_);

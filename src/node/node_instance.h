@@ -16,6 +16,7 @@
 #include "node/resource_monitor.h"
 #include "node/sample_service.h"
 #include "node/schema_service.h"
+#include "node/search_delay_monitor.h"
 #include "node/shutdown_handover.h"
 #include "node/split_service.h"
 #include "node/suspension_monitor.h"
@@ -56,6 +57,7 @@ class NodeInstance {
   ControlClient control_;
   WallSource wall_source_{control_.get_keys(), [this] { control_.request_heartbeat(); }};
   ScanEngine scan_engine_;
+  SearchDelayMonitor search_delay_monitor_{loop_, scan_engine_};
   DriftService drift_;
   VectorManager vector_manager_;
   ReplicaHost host_;

@@ -7,6 +7,7 @@
 
 #include "common/concurrency/idle_class.h"
 #include "common/concurrency/mutex.h"
+#include "common/concurrency/pacer.h"
 #include "common/concurrency/thread_pool.h"
 #include "common/concurrency/wake_signal.h"
 #include "common/metrics.h"
@@ -26,6 +27,13 @@ constexpr Duration kMaxHeavyStepGap = std::chrono::milliseconds(100);
 constexpr Duration kMetricsInterval = std::chrono::milliseconds(500);
 constexpr size_t kTextRepairThreadCount = 2;
 constexpr size_t kMaxQueuedRequestCount = 1024;
+
+// A step may hold the locks of a replica, so only its end waits for the budget.
+void pace_step(WorkPriority priority) {
+  set_work_priority(priority);
+  pace_thread();
+  set_work_priority(std::nullopt);
+}
 
 }  // namespace
 
@@ -226,26 +234,31 @@ class VectorManager::State {
     if (is_poller && Clock::now() < last_heavy_step_time_.load() + kMaxHeavyStepGap) {
       scope = MaintenanceScope::kLight;
     }
-    const auto finish_step = [&](bool has_worked) {
+    const auto finish_step = [&](bool has_worked, WorkPriority priority) {
       if (has_worked && scope == MaintenanceScope::kHeavy) {
         last_heavy_step_time_ = Clock::now();
         heavy_signal_.wake_all();
       } else if (has_worked) {
         wake_workers();
       }
+      if (has_worked) {
+        pace_step(priority);
+      }
       return has_worked;
     };
+    const SpaceId active_space{settings.active().space()};
     const auto run_urgent_step = [&](const auto& replica) {
-      return !replica->is_reported_verified(SpaceId{settings.active().space()}) &&
-             replica->run_work_step(settings, scope);
+      return !replica->is_reported_verified(active_space) && replica->run_work_step(settings, scope);
     };
-    if (!is_poller && finish_step(std::ranges::any_of(replicas, run_urgent_step))) {
+    if (!is_poller && finish_step(std::ranges::any_of(replicas, run_urgent_step), WorkPriority::kUrgent)) {
       return true;
     }
     bool has_worked = false;
     for (const auto& replica : replicas) {
-      has_worked |= finish_step(replica->run_work_step(settings, scope) ||
-                                (is_poller && replica->run_tree_build_step()));
+      const bool is_upgrading = settings.has_target() && replica->is_reported_verified(active_space);
+      has_worked |= finish_step(replica->run_work_step(settings, scope),
+                                is_upgrading ? WorkPriority::kDeferrable : WorkPriority::kUrgent) ||
+                    (is_poller && finish_step(replica->run_tree_build_step(), WorkPriority::kDeferrable));
     }
     if (is_poller) {
       enable_idle_workers(std::ranges::any_of(replicas, &ManagedReplica::has_heavy_work));
@@ -264,6 +277,7 @@ class VectorManager::State {
     run_next_step(replicas, next_text_scrub_index_, &ManagedReplica::run_text_scrub_step);
     next_scrub_time_ = start_time + std::max(kScrubStepInterval,
                                              kScrubIntervalFactor * (get_thread_cpu_time() - start_cpu_time));
+    pace_step(WorkPriority::kUrgent);  // It finds the damage that searches would return.
   }
 
   // Runs step on the next replica, in rotation, that has work for it.

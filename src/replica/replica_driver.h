@@ -4,7 +4,7 @@
 #include <deque>
 #include <memory>
 
-#include "common/concurrency/idle_class.h"
+#include "common/concurrency/pacer.h"
 #include "membership/view_store.h"
 #include "replica/host_options.h"
 #include "replica/io/apply_queue.h"
@@ -41,6 +41,10 @@ struct ReplicaEnvironment {
   // The driver has closed, and a new incarnation is to continue from the stored state.
   Callback<void(ShardId)> on_reopen_needed;
 
+  // Whether some replica has just started to store a large entry. Thread-safe.
+  bool is_storing_in_bulk() const { return Clock::now() < bulk_store_end_time.load(); }
+
+  std::atomic<TimePoint> bulk_store_end_time{};
   ClusterViewPointer view;
   bool is_controller_connected = false;
   // Each is reopened only once for its text digests, or a disk that fails now and then would keep it closed.
@@ -51,9 +55,9 @@ struct ReplicaEnvironment {
   // Opens and closes replicas, and reads logs.
   ThreadPool maintenance_pool{"maintenance", 2};
   // Purges and writes packs.
-  ThreadPool text_pool{"text-packs", (options.thread_count + 1) / 2, set_background_priority};
+  ThreadPool text_pool{"text-packs", (options.thread_count + 1) / 2, set_urgent_priority};
   // Apart from text_pool, because a load waits for its packs but never for its word index.
-  ThreadPool word_pool{"word-index", options.thread_count, set_idle_priority};
+  ThreadPool word_pool{"word-index", options.thread_count, set_deferrable_priority};
 };
 
 // Used on the loop's thread only, where all its callbacks run too.
@@ -166,6 +170,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void build_word_segment();
   // Texts are slow to read until they are in a pack, so the end of a load does not wait for the next purge.
   void pack_tail_after_last_write();
+  void schedule_tail_pack(const LogSlice& slice);
 
   // These are in replica_removal.cpp.
   // Blocks, on a worker thread, after close_data. After a failure, the replica opens again later.
@@ -213,8 +218,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   ComparisonResult comparison_ = ComparisonResult::kInconclusive;
   bool has_pending_actions_ = false;
   bool is_purging_ = false;
-  LogPosition last_seen_position_{};
-  int64_t unchanged_intervals_ = 0;  // Of the timer, since last_seen_position_ changed.
+  TimePoint tail_pack_time_{};  // The maximum if no entry has been stored since the last attempt.
   bool is_writing_pack_ = false;
   bool is_building_word_index_ = false;
   bool is_indexing_ = false;

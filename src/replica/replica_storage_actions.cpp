@@ -9,6 +9,12 @@
 namespace driftless {
 namespace {
 
+// Entries of this size, at most this far apart on a node, are a load.
+constexpr size_t kMinBulkEntryBytes = size_t{4} << 10;
+constexpr Duration kMaxBulkStoreGap = std::chrono::milliseconds(300);
+// From a shard's last smaller entry to its tail pack.
+constexpr Duration kTailPackDelay = std::chrono::seconds(1);
+
 // Nobody reads during a restore, whose next batches would outdate the pack.
 Result<bool> update_tail_pack(const ReplicaData& data) {
   return data.check_restore_finished() ? data.store->update_tail_pack() : false;
@@ -173,6 +179,7 @@ void ReplicaDriver::read_log(LogRange range) {
 }
 
 void ReplicaDriver::store_entries(LogSlice slice) {
+  schedule_tail_pack(slice);
   auto store = [this, data = data_, slice = std::move(slice)]() mutable -> Result<Callback<void()>> {
     static prometheus::Histogram& latency =
         get_latency_histogram("node_store_seconds", "Time to apply one batch of log entries to the database");
@@ -231,22 +238,37 @@ void ReplicaDriver::purge_superseded_versions() {
   }
   run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
     DRIFTLESS_RETURN_IF_ERROR(data->store->purge_superseded_versions());
-    DRIFTLESS_RETURN_IF_ERROR(update_tail_pack(*data));
+    if (!environment_.apply_queue.has_recent_backlog()) {
+      DRIFTLESS_RETURN_IF_ERROR(update_tail_pack(*data));
+    }
     return [this] { is_purging_ = false; };
   });
 }
 
+void ReplicaDriver::schedule_tail_pack(const LogSlice& slice) {
+  const bool is_bulk = std::ranges::any_of(slice.entries, [](const LogEntryPointer& entry) {
+    return entry->payload().size() >= kMinBulkEntryBytes;
+  });
+  tail_pack_time_ = Clock::now() + (is_bulk ? kMaxBulkStoreGap : kTailPackDelay);
+  if (is_bulk) {
+    environment_.bulk_store_end_time = tail_pack_time_;
+  }
+}
+
 void ReplicaDriver::pack_tail_after_last_write() {
-  constexpr int64_t kDelayIntervals = std::chrono::seconds(1) / kReplicaTimerInterval;
-  const LogPosition position = get_visible_position();
-  unchanged_intervals_ =
-      std::exchange(last_seen_position_, position) == position ? unchanged_intervals_ + 1 : 0;
-  if (unchanged_intervals_ != kDelayIntervals || !data_ || std::exchange(is_writing_pack_, true)) {
+  // A load into many shards can leave each of them unchanged for a second, but not the whole node.
+  if (!data_ || is_writing_pack_ || Clock::now() < tail_pack_time_ || environment_.is_storing_in_bulk()) {
     return;
   }
+  tail_pack_time_ = TimePoint::max();
+  is_writing_pack_ = true;
   run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
-    DRIFTLESS_RETURN_IF_ERROR(update_tail_pack(*data));
-    return [this] { is_writing_pack_ = false; };
+    const bool is_postponed = environment_.is_storing_in_bulk();
+    DRIFTLESS_RETURN_IF_ERROR(is_postponed ? false : update_tail_pack(*data));
+    return [this, is_postponed] {
+      is_writing_pack_ = false;
+      tail_pack_time_ = is_postponed ? TimePoint() : tail_pack_time_;
+    };
   });
 }
 

@@ -10,6 +10,7 @@
 #include "storage/shard/table_shard_store.h"
 #include "storage/storage_migration.h"
 #include "storage/tables/bulk_mode.h"
+#include "storage/tables/compaction_pacer.h"
 #include "storage/tables/row_cursor.h"
 #include "storage/tables/synced_prefix.h"
 #include "storage/tables/table_erasure.h"
@@ -87,11 +88,14 @@ std::set<ShardId> list_shards_with_rows(const Tables& tables, Table table) {
 }  // namespace
 
 Database::Database(std::shared_ptr<Tables> tables)
-    : tables_(std::move(tables)), bulk_mode_switch_(std::make_unique<BulkModeSwitch>(*tables_)) {}
+    : tables_(std::move(tables)),
+      bulk_mode_switch_(std::make_unique<BulkModeSwitch>(*tables_)),
+      compaction_monitor_(std::make_unique<CompactionMonitor>(*tables_)) {}
 
 // A view may keep the tables open for longer than the hooks are valid.
 Database::~Database() {
   bulk_mode_switch_.reset();
+  compaction_monitor_.reset();
   tables_->stop_background_work();
 }
 

@@ -14,6 +14,7 @@
 namespace driftless {
 
 class BulkModeSwitch;
+class CompactionMonitor;
 
 inline constexpr uint32_t kDatabaseFormatVersion = 5;
 
@@ -97,6 +98,7 @@ class Database {
   int64_t birth_time_ns_ = 0;
   std::atomic<uint64_t> shard_change_count_ = 0;
   std::unique_ptr<BulkModeSwitch> bulk_mode_switch_;
+  std::unique_ptr<CompactionMonitor> compaction_monitor_;
 };
 
 }  // namespace driftless

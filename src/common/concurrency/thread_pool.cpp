@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "common/concurrency/core_quota.h"
+#include "common/concurrency/pacer.h"
 
 namespace driftless {
 namespace {
@@ -89,7 +90,8 @@ void ThreadPool::run_tasks() {
     Callback<void()> task = std::move(tasks_.front());
     tasks_.pop_front();
     lock.unlock();
-    task();
+    std::exchange(task, nullptr)();
+    pace_thread();
   }
 }
 

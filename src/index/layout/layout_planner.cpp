@@ -14,6 +14,9 @@ constexpr double kSmallLayoutFlushCount = 32;
 constexpr double kLoadFlushShare = 0.25;
 constexpr size_t kMaxLoadFlushFactor = 11;
 constexpr double kMaxLoadDeletedShare = 0.02;
+// A pause in a load flushes from this share of the node's rows, which the first searches would otherwise
+// scan.
+constexpr double kPausedLoadFlushShare = 0.125;
 // A layout is rebuilt when less than the first share of its rows is left. Below the second, its memory takes
 // precedence over bulk writes, compactions and restores.
 constexpr double kMinLiveShare = 0.75;
@@ -292,7 +295,11 @@ void LayoutPlanner::start_flushes(const WriteActivity& activity, TimePoint now) 
     written_members.push_back(&member);
   }
   const bool is_loading = activity.is_loading && activity.rows_per_second > 0;
-  if (has_warm_up || cost_row_count >= (is_loading ? get_load_flush_row_count() : options.flush_row_count)) {
+  const double paused_row_count =
+      kPausedLoadFlushShare * std::max(budget_.live_count, static_cast<double>(options.load_flush_row_count));
+  const bool is_pause_used = activity.is_paused && static_cast<double>(cost_row_count) >= paused_row_count;
+  if (has_warm_up || cost_row_count >= (is_loading && !is_pause_used ? get_load_flush_row_count()
+                                                                     : options.flush_row_count)) {
     start_flush(LayoutJob::Kind::kFlush, written_members, options_.max_layout_row_count);
   }
   if (!restored_members.empty()) {

@@ -11,6 +11,8 @@ struct WriteActivity {
   double rows_per_second = 0;
   // Rows arrive in bulk, and nobody searches, so a small layout would be obsolete before it is used.
   bool is_loading = false;
+  // No row has arrived for a moment. The cores are then free, and a load may have ended.
+  bool is_paused = false;
 };
 
 class LoadDetector {
@@ -29,6 +31,8 @@ class LoadDetector {
  private:
   TimePoint window_start_ = Clock::now();
   TimePoint load_end_time_;
+  TimePoint last_write_time_;
+  size_t seen_write_count_ = 0;  // write_count_ at the last call of update_activity.
   std::atomic<size_t> write_count_ = 0;
   std::atomic<bool> was_searched_ = false;  // Since the last call of update_activity.
   bool has_window_search_ = false;

@@ -7,8 +7,8 @@
 #include "backup/restore_batches.h"
 #include "backup/store/authorized_store.h"
 #include "backup/store/repository_location.h"
-#include "common/concurrency/idle_class.h"
 #include "common/concurrency/mutex.h"
+#include "common/concurrency/pacer.h"
 #include "common/metrics.h"
 #include "membership/key_replica.h"
 #include "node/backup/shard_documents.h"
@@ -99,6 +99,7 @@ struct BackupService::Upload {
                           "the node is stopping, or nobody has continued the backup for {} s",
                           kAbandonmentTimeout.count());
       }
+      pace_thread();
       return backup.add_document(std::move(document));
     }));
     Result<proto::BackupShardIndex> index = backup.finish_index();
@@ -119,8 +120,8 @@ BackupService::BackupService(ReplicaHost& host, const KeyReplica& keys, EventLoo
     : host_(host),
       keys_(keys),
       loop_(loop),
-      upload_pool_("backup-upload", std::max(thread_count, kMinThreadCount), set_idle_priority),
-      object_pool_("backup-object", std::max(thread_count, kMinThreadCount), set_idle_priority) {}
+      upload_pool_("backup-upload", std::max(thread_count, kMinThreadCount), set_deferrable_priority),
+      object_pool_("backup-object", std::max(thread_count, kMinThreadCount), set_deferrable_priority) {}
 
 void BackupService::stop() {
   stop_source_.request_stop();

@@ -9,8 +9,8 @@
 #include <memory>
 #include <string>
 
-#include "common/concurrency/idle_class.h"
 #include "common/concurrency/mutex.h"
+#include "common/concurrency/pacer.h"
 #include "common/concurrency/thread_pool.h"
 #include "replica/replica_data.h"
 #include "rpc/client.h"
@@ -71,7 +71,7 @@ class SnapshotTransfers {
   std::map<ShardId, TimePoint> disk_wait_start_times_ GUARDED_BY(mutex_);
   // By shard: the usable bytes at the start of its last snapshot, if that did not fit.
   std::map<ShardId, int64_t> insufficient_bytes_ GUARDED_BY(mutex_);
-  ThreadPool sender_{"snapshot-send", 1, set_idle_priority};
+  ThreadPool sender_{"snapshot-send", 1, set_urgent_priority};
   ThreadPool receivers_{"snapshot-receive", 2};
 };
 

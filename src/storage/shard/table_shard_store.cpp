@@ -220,13 +220,14 @@ class TableShardStore final : public ShardStore, private TrackedStore {
     if (LogPosition{log_start->value_or(proto::LogStart()).position()} < position) {
       return false;
     }
-    const MutexLock lock(maintenance_mutex_);
+    MutexLock lock(maintenance_mutex_);
     DRIFTLESS_RETURN_IF_ERROR(purge_until(position + 1));
     for (const auto& [space, file] : get_vector_files()) {
       DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file->clear_unreferenced_data()));
     }
-    DRIFTLESS_RETURN_IF_ERROR(words_.schedule_erasure());
-    return texts_.schedule_erasure().map([] { return true; });
+    DRIFTLESS_RETURN_IF_ERROR(texts_.schedule_erasure());
+    lock.unlock();  // A paced build of a word segment can take long, and a load needs this lock.
+    return words_.schedule_erasure().map([] { return true; });
   }
 
   bool has_pack_to_rewrite() const override {

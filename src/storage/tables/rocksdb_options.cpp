@@ -14,6 +14,7 @@
 #include "common/concurrency/thread_pool.h"
 #include "common/result.h"
 #include "storage/tables/append_compaction.h"
+#include "storage/tables/compaction_pacer.h"
 #include "storage/tables/table_id.h"
 
 namespace driftless {
@@ -114,6 +115,9 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   } else if (table == Table::kRecords || table == Table::kVectors) {
     // These are read mostly in ranges.
     table_options.block_size = size_t{16} << 10;
+  } else if (table == Table::kTexts) {
+    // Every file of level 0 spans all shards, so a search would decompress a block of each for one text.
+    table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   } else if (table == Table::kSummaries) {
     DRIFTLESS_CHECK(rocksdb::MergeOperator::CreateFromString({}, "uint64add", &options.merge_operator).ok());
   }
@@ -155,6 +159,8 @@ rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks) {
   options.max_total_wal_size = 256 * kMebibyte;
   // Large bursts of dirty pages would delay the log's fsync.
   options.bytes_per_sync = kMebibyte;
+  options.rate_limiter = std::make_shared<CompactionPacer>();
+  options.writable_file_max_buffer_size = kMebibyte / 4;  // A compaction can pause after each buffer.
   options.allow_fallocate = false;
   options.max_bgerror_resume_count = 0;
   // One flush, and one compaction for each of the six families that a load fills together.

@@ -354,8 +354,14 @@ Result<bool> TextStore::update_tail_pack(Version last_version) {
   const Version begin = pack_index * kPackVersionCount;
   const Version end = last_version + 1;
   const Version copied_end = std::max(begin, tail_pack_end_);
-  if (end < copied_end + std::max(kMinTailGrowthCount, (copied_end - begin) / 8) ||
-      end >= begin + kPackVersionCount || !get_blocks()->empty() || tables_.find_scarce_free_bytes()) {
+  // The texts of a block are in memory, and a running load would soon replace their pack.
+  Version slow_end = end;
+  for (const std::shared_ptr<const BlockList> blocks = get_blocks(); const auto& block : *blocks) {
+    slow_end -= std::ranges::count_if(
+        block->get_rows(), [&](const auto& row) { return row.first >= copied_end && row.first < end; });
+  }
+  if (slow_end < copied_end + std::max(kMinTailGrowthCount, (copied_end - begin) / 8) ||
+      end >= begin + kPackVersionCount || tables_.find_scarce_free_bytes()) {
     return false;
   }
   const Result<TextDictionaryPointer> dictionary =

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/concurrency/pacer.h"
 #include "common/files/file.h"
 #include "common/metrics.h"
 #include "storage/tables/row_cursor.h"
@@ -71,6 +72,7 @@ Status add_texts(const ShardView& view, std::span<const PassageRecord> records, 
   for (size_t index = 0; index < records.size() && !builder.is_full(); ++index) {
     if (texts) {
       builder.add_passage(records[index].version, (*texts)[index]);
+      pace_thread();
     } else if (records.size() > 1) {
       DRIFTLESS_RETURN_IF_ERROR(add_texts(view, records.subspan(index, 1), builder));
     }
