@@ -35,7 +35,8 @@ auto tie_fields(WriteRecord& value) {
 }
 auto tie_fields(SearchRecord& value) {
   return std::tie(value.scheduled_time, value.reply_time, value.outcome, value.text_hash, value.kind,
-                  value.filter_kind, value.excluded_shards, value.gateway_index, value.latency_parts);
+                  value.filter_kind, value.excluded_shards, value.gateway_index, value.latency_parts,
+                  value.is_hedged);
 }
 auto tie_fields(AnswerLog& value) {
   return std::tie(value.samples, value.writes);

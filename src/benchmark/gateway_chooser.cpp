@@ -1,6 +1,7 @@
 #include "benchmark/gateway_chooser.h"
 
 #include <cmath>
+#include <optional>
 
 namespace driftless {
 namespace {
@@ -13,6 +14,8 @@ constexpr double kLatencyOffsetMs = 5;
 // A gateway that takes twice as long as the others gets 3% of their traffic. With an exponent of 1 it would
 // get a quarter, and set the p99. See journal/gateway-choice.md.
 constexpr int kLatencyExponent = 4;
+// A TLS handshake takes two round trips, and a busy gateway delays it.
+constexpr double kHandshakeLatencyFactor = 3;
 
 }  // namespace
 
@@ -28,19 +31,24 @@ void GatewayChooser::record_latency(TimePoint now, size_t gateway_index, Duratio
                                now};
 }
 
-size_t GatewayChooser::start_request(TimePoint now) {
+size_t GatewayChooser::start_request(TimePoint now,
+                                     absl::FunctionRef<Availability(size_t gateway_index)> get_availability) {
   const MutexLock lock(mutex_);
   for (; !failures_.empty() && failures_.front().expiry_time <= now; failures_.pop_front()) {
     --open_counts_[failures_.front().gateway_index];
   }
-  const auto compute_cost = [&](size_t index) EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    return static_cast<double>(open_counts_[index] + 1) *
-           std::pow(estimate_latency_ms(now, index) + kLatencyOffsetMs, kLatencyExponent);
-  };
-  size_t best_index = next_index_;
-  for (size_t offset = 1; !is_round_robin_ && offset < open_counts_.size(); ++offset) {
+  size_t best_index = 0;
+  std::optional<double> best_cost;
+  for (size_t offset = 0; offset < open_counts_.size() && !(is_round_robin_ && best_cost); ++offset) {
     const size_t index = (next_index_ + offset) % open_counts_.size();
-    best_index = compute_cost(index) < compute_cost(best_index) ? index : best_index;
+    const Availability availability = get_availability(index);
+    const double latency_ms = (estimate_latency_ms(now, index) + kLatencyOffsetMs) *
+                              (availability == Availability::kNeedsHandshake ? kHandshakeLatencyFactor : 1);
+    const double cost = static_cast<double>(open_counts_[index] + 1) * std::pow(latency_ms, kLatencyExponent);
+    if (availability != Availability::kExcluded && (!best_cost || cost < *best_cost)) {
+      best_index = index;
+      best_cost = cost;
+    }
   }
   next_index_ = (best_index + 1) % open_counts_.size();
   ++open_counts_[best_index];

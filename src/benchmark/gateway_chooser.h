@@ -1,6 +1,8 @@
 // Distributes a client's requests over the gateways.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <vector>
 
@@ -17,11 +19,17 @@ class GatewayChooser {
   // long.
   static constexpr Duration kFailurePenalty = std::chrono::seconds(1);
 
+  enum class Availability : uint8_t { kReady, kNeedsHandshake, kExcluded };
+
   GatewayChooser(size_t gateway_count, bool is_round_robin)
       : is_round_robin_(is_round_robin), open_counts_(gateway_count), latencies_(gateway_count) {}
 
-  // Returns the gateway's index. Each call needs one finish_request.
-  size_t start_request(TimePoint now);
+  // Returns the gateway's index. Each call needs one finish_request. At least one gateway must not be
+  // excluded.
+  size_t start_request(TimePoint now, absl::FunctionRef<Availability(size_t gateway_index)> get_availability);
+  size_t start_request(TimePoint now) {
+    return start_request(now, [](size_t /*gateway_index*/) { return Availability::kReady; });
+  }
   void finish_request(TimePoint now, size_t gateway_index, bool has_failed);
   void record_latency(TimePoint now, size_t gateway_index, Duration latency);
 

@@ -44,6 +44,7 @@ LoadGenerator::LoadGenerator(const Corpus& corpus, LoadOptions options)
     : corpus_(corpus),
       options_(std::move(options)),
       gateways_(options_.urls.size(), options_.is_round_robin),
+      hedge_policy_(options_.urls.size()),
       random_(options_.queries.seed, RandomPurpose::kSchedule, 0),
       next_insert_index_(corpus.get_options().passage_count),
       sample_random_(options_.queries.seed, RandomPurpose::kSchedule, 1) {}
@@ -52,18 +53,23 @@ Result<std::unique_ptr<LoadGenerator>> LoadGenerator::create(const Corpus& corpu
   reserve_file_descriptors();
   std::unique_ptr<LoadGenerator> generator(new LoadGenerator(corpus, std::move(options)));
   const bool has_walls = corpus.get_options().profile == Profile::kWalls;
+  const bool may_hedge = !generator->options_.is_hedging_disabled && generator->options_.urls.size() > 1 &&
+                         generator->options_.priority != "batch";
   for (size_t thread = 0; thread < generator->options_.thread_count; ++thread) {
     EventLoop& loop = generator->loops_.emplace_back("bench");
+    std::vector<std::unique_ptr<HttpClient>> clients;
     for (const std::string& url : generator->options_.urls) {
       Result<std::unique_ptr<HttpClient>> client = HttpClient::create(
           loop, url, generator->options_.tls, has_walls ? HttpHeaders() : generator->options_.headers);
       DRIFTLESS_RETURN_IF_ERROR(client);
-      generator->clients_.push_back(std::move(*client));
+      clients.push_back(std::move(*client));
     }
+    generator->senders_.emplace_back(loop, std::move(clients), generator->gateways_,
+                                     may_hedge ? &generator->hedge_policy_ : nullptr);
   }
   if (has_walls) {
     generator->wall_driver_ = std::make_unique<WallDriver>(
-        *generator->clients_.front(), generator->options_.headers, generator->options_.walls);
+        generator->senders_.front().get_client(0), generator->options_.headers, generator->options_.walls);
     DRIFTLESS_RETURN_IF_ERROR(generator->wall_driver_->start_changes());
   }
   return generator;
@@ -80,13 +86,15 @@ void LoadGenerator::open_connections(double searches_per_s) {
   constexpr double kStallDurationS = 0.25;
   const size_t connection_count =
       std::min(options_.max_in_flight, static_cast<size_t>(searches_per_s * kStallDurationS)) /
-      clients_.size();
+      (senders_.size() * options_.urls.size());
   std::vector<std::jthread> threads;
-  for (size_t index = 0; index < clients_.size(); ++index) {
-    if (options_.urls[index % options_.urls.size()].starts_with("https:")) {
-      threads.emplace_back([&client = *clients_[index], connection_count] {
-        client.open_connections({"GET", "/healthz"}, connection_count, seconds(3));
-      });
+  for (const RequestSender& sender : senders_) {
+    for (size_t index = 0; index < options_.urls.size(); ++index) {
+      if (options_.urls[index].starts_with("https:")) {
+        threads.emplace_back([&client = sender.get_client(index), connection_count] {
+          client.open_connections({"GET", "/healthz"}, connection_count, seconds(3));
+        });
+      }
     }
   }
 }
@@ -118,16 +126,13 @@ TimePoint LoadGenerator::run_phases(Callback<std::optional<LoadPhase>()> get_nex
   return start_time;
 }
 
-HttpClient& LoadGenerator::get_client(size_t thread_index, size_t gateway_index) {
-  return *clients_[thread_index * options_.urls.size() + gateway_index];
-}
-
 void LoadGenerator::schedule_request(RequestRecord& record, std::atomic<size_t>& open_count,
                                      HttpRequest request, Duration timeout, ResponseCallback on_response) {
   const size_t thread_index = random_.draw_integer(0, options_.thread_count - 1);
   ++unfinished_count_;
-  auto finish = [this, &open_count,
+  auto finish = [this, &record, &open_count,
                  on_response = std::move(on_response)](const Result<HttpResponse>& response) mutable {
+    record.outcome = classify_response(response);
     on_response(response);
     --open_count;
     --unfinished_count_;
@@ -136,34 +141,13 @@ void LoadGenerator::schedule_request(RequestRecord& record, std::atomic<size_t>&
                                   [this, thread_index, &record, &open_count, request = std::move(request),
                                    timeout, finish = std::move(finish)]() mutable {
                                     if (open_count++ < options_.max_in_flight) {
-                                      send_request(thread_index, record, std::move(request), timeout,
-                                                   std::move(finish));
+                                      senders_[thread_index].send_request(record, std::move(request), timeout,
+                                                                          std::move(finish));
                                     } else {
                                       --open_count;
                                       --unfinished_count_;
                                     }
                                   });
-}
-
-void LoadGenerator::send_request(size_t thread_index, RequestRecord& record, HttpRequest request,
-                                 Duration timeout, ResponseCallback on_response) {
-  const TimePoint start_time = Clock::now();
-  const size_t index = record.gateway_index = gateways_.start_request(start_time);
-  const bool is_search = request.target == "/v1/search";
-  get_client(thread_index, index)
-      .send(
-          std::move(request), timeout,
-          [this, &record, index, start_time, is_search,
-           on_response = std::move(on_response)](const Result<HttpResponse>& response) mutable {
-            const TimePoint now = record.reply_time = Clock::now();
-            record.outcome = classify_response(response);
-            gateways_.finish_request(now, index, /*has_failed=*/!response || response->status >= 500);
-            if (is_search && record.outcome == Outcome::kFull) {
-              gateways_.record_latency(now, index, now - start_time);
-            }
-            on_response(response);
-          },
-          [&record] { record.send_time = Clock::now(); });
 }
 
 void LoadGenerator::schedule_search(TimePoint scheduled_time) {
@@ -177,24 +161,33 @@ void LoadGenerator::schedule_search(TimePoint scheduled_time) {
                    wall_driver_->get_acknowledged_state()};
     request.headers = wall_driver_->make_headers(query.walls.principal);
   }
-  schedule_request(
-      record, searches_in_flight_, std::move(request), milliseconds(options_.timeout_ms) + kSearchGracePeriod,
-      [this, &record, query = std::move(query)](const Result<HttpResponse>& response) mutable {
-        if (record.outcome != Outcome::kFull) {
-          return;
-        }
-        if (Result<Answer> answer = parse_answer(response->body)) {
-          record.outcome = answer->is_partial ? Outcome::kPartial : Outcome::kFull;
-          record.excluded_shards = answer->excluded_shards;
-          record.latency_parts =
-              divide_latency(record, answer->took_ms, find_header(response->headers, "Server-Timing"));
-          query.walls.requested = wall_driver_ ? wall_driver_->get_requested_state() : WallState();
-          offer_sample({std::move(query), record.scheduled_time, record.reply_time, std::move(*answer)});
-        } else {
-          record.outcome = Outcome::kError;
-          record_error(answer.error().message);
-        }
-      });
+  schedule_request(record, searches_in_flight_, std::move(request),
+                   milliseconds(options_.timeout_ms) + kSearchGracePeriod,
+                   [this, &record, query = std::move(query)](const Result<HttpResponse>& response) mutable {
+                     if (record.outcome == Outcome::kFull) {
+                       record_answer(record, std::move(query), *response);
+                     }
+                   });
+}
+
+void LoadGenerator::record_answer(SearchRecord& record, BenchmarkQuery query, const HttpResponse& response) {
+  const std::optional<size_t> sample_index = draw_sample_index();
+  Result<Answer> answer = (sample_index ? parse_answer : parse_answer_without_hits)(response.body);
+  if (!answer) {
+    record.outcome = Outcome::kError;
+    record_error(answer.error().message);
+    return;
+  }
+  record.outcome = answer->is_partial ? Outcome::kPartial : Outcome::kFull;
+  record.excluded_shards = answer->excluded_shards;
+  record.latency_parts =
+      divide_latency(record, answer->took_ms, find_header(response.headers, "Server-Timing"));
+  if (sample_index) {
+    query.walls.requested = wall_driver_ ? wall_driver_->get_requested_state() : WallState();
+    const MutexLock lock(mutex_);
+    samples_[*sample_index] = {std::move(query), record.scheduled_time, record.reply_time,
+                               std::move(*answer)};
+  }
 }
 
 uint64_t LoadGenerator::draw_written_index() {
@@ -253,14 +246,12 @@ void LoadGenerator::record_error(const std::string& message) {
 }
 
 // Reservoir sampling.
-void LoadGenerator::offer_sample(SampledAnswer sample) {
+std::optional<size_t> LoadGenerator::draw_sample_index() {
   const MutexLock lock(mutex_);
-  const uint64_t position = sample_random_.draw_integer(0, answer_count_++);
-  if (samples_.size() < options_.sample_count) {
-    samples_.push_back(std::move(sample));
-  } else if (position < samples_.size()) {
-    samples_[position] = std::move(sample);
-  }
+  const uint64_t index =
+      answer_count_ < options_.sample_count ? answer_count_ : sample_random_.draw_integer(0, answer_count_);
+  ++answer_count_;
+  return index < options_.sample_count ? std::optional(index) : std::nullopt;
 }
 
 Status LoadGenerator::restore_corpus() {
@@ -278,10 +269,10 @@ Status LoadGenerator::restore_corpus() {
                   : fmt::format(R"({{"id":"{}","delete":true}})", Corpus::format_id(index));
       body += '\n';
     }
-    Status status = send_bulk(get_client(0, 0), body, headers);
+    Status status = send_bulk(senders_.front().get_client(0), body, headers);
     for (int attempt = 1; !status && attempt < kRestoreAttemptCount; ++attempt) {
       std::this_thread::sleep_for(milliseconds(500));
-      status = send_bulk(get_client(0, attempt % options_.urls.size()), body, headers);
+      status = send_bulk(senders_.front().get_client(attempt % options_.urls.size()), body, headers);
     }
     DRIFTLESS_RETURN_IF_ERROR(status);
   }

@@ -3,11 +3,13 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 #include <memory>
+#include <ranges>
 #include <vector>
 
-#include "benchmark/gateway_chooser.h"
 #include "benchmark/records.h"
+#include "benchmark/request_sender.h"
 #include "benchmark/wall_driver.h"
 #include "common/concurrency/mutex.h"
 #include "http/client.h"
@@ -23,6 +25,9 @@ struct LoadOptions {
   // Otherwise a request goes to the URL with the fewest open ones. Round robin lets the slowest gateway set
   // the p99, so use it only to show that effect. See journal/gateway-choice.md.
   bool is_round_robin = false;
+  // Otherwise an interactive search that stalls is repeated on a second URL. Set it only to measure the
+  // cluster without that help. See journal/client-hedging.md.
+  bool is_hedging_disabled = false;
   size_t thread_count = 2;
   uint64_t timeout_ms = 1000;
   std::string priority = "interactive";
@@ -62,7 +67,8 @@ class LoadGenerator {
   const std::deque<WriteRecord>& get_writes() const { return writes_; }
   std::vector<SampledAnswer> get_samples() const {
     const MutexLock lock(mutex_);
-    return samples_;
+    const auto samples = std::views::values(samples_);
+    return {samples.begin(), samples.end()};
   }
   // Examples of failed requests.
   std::vector<std::string> get_error_messages() const {
@@ -71,30 +77,30 @@ class LoadGenerator {
   }
 
  private:
-  using ResponseCallback = Callback<void(const Result<HttpResponse>&)>;
+  using ResponseCallback = RequestSender::ResponseCallback;
 
   LoadGenerator(const Corpus& corpus, LoadOptions options);
 
   void schedule_search(TimePoint scheduled_time);
   uint64_t draw_written_index();
   void schedule_write(TimePoint scheduled_time);
-  HttpClient& get_client(size_t thread_index, size_t gateway_index);
   // Sends the request at its scheduled time, unless open_count is at its limit then, and completes the
   // record. on_response runs afterwards.
   void schedule_request(RequestRecord& record, std::atomic<size_t>& open_count, HttpRequest request,
                         Duration timeout, ResponseCallback on_response);
-  void send_request(size_t thread_index, RequestRecord& record, HttpRequest request, Duration timeout,
-                    ResponseCallback on_response);
+  void record_answer(SearchRecord& record, BenchmarkQuery query, const HttpResponse& response);
   Outcome classify_response(const Result<HttpResponse>& response);
   void record_error(const std::string& message);
-  void offer_sample(SampledAnswer sample);
+  // Returns the index in samples_ for the next answer, or nothing if that answer is not sampled.
+  std::optional<size_t> draw_sample_index();
 
   const Corpus& corpus_;
   const LoadOptions options_;
   std::deque<EventLoop> loops_;
-  std::vector<std::unique_ptr<HttpClient>> clients_;  // By thread, and then by URL.
-  std::unique_ptr<WallDriver> wall_driver_;
   GatewayChooser gateways_;
+  HedgePolicy hedge_policy_;
+  std::deque<RequestSender> senders_;  // One for each loop.
+  std::unique_ptr<WallDriver> wall_driver_;
   RandomStream random_;
   // A reply's callback completes its record, and then decrements the counters.
   std::deque<SearchRecord> searches_;
@@ -107,7 +113,7 @@ class LoadGenerator {
   mutable Mutex mutex_;
   RandomStream sample_random_ GUARDED_BY(mutex_);
   uint64_t answer_count_ GUARDED_BY(mutex_) = 0;
-  std::vector<SampledAnswer> samples_ GUARDED_BY(mutex_);
+  std::map<size_t, SampledAnswer> samples_ GUARDED_BY(mutex_);
   std::vector<std::string> error_messages_ GUARDED_BY(mutex_);
 };
 

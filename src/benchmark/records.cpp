@@ -61,4 +61,13 @@ Result<Answer> parse_answer(std::string_view body) {
   }
 }
 
+// The gateway writes the hits first. A string would escape the quotes of the next member's name.
+Result<Answer> parse_answer_without_hits(std::string_view body) {
+  const size_t offset = body.rfind(R"(],"space":")");
+  if (offset == std::string_view::npos) {
+    return make_error(ErrorCode::kInternal, "malformed search response: no \"space\" follows the hits");
+  }
+  return parse_answer(std::string(R"({"hits":[)").append(body.substr(offset)));
+}
+
 }  // namespace driftless

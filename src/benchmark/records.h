@@ -28,6 +28,7 @@ struct RequestRecord {
   Outcome outcome = Outcome::kDropped;
   TimePoint send_time;  // When it had a connection.
   uint32_t gateway_index = 0;
+  bool is_hedged = false;  // The two fields above are then those of the request whose response counts.
 };
 
 // The parts of a search's latency, which add up to it. docs/internals/benchmark.md explains them.
@@ -82,6 +83,8 @@ struct AnswerLog {
 
 // Parses the body of a successful POST /v1/search.
 [[nodiscard]] Result<Answer> parse_answer(std::string_view body);
+// Skips the hits, which are nearly all of the body.
+[[nodiscard]] Result<Answer> parse_answer_without_hits(std::string_view body);
 
 // server_timing is the header of the answer. Without one, the gateway's part includes those that follow it.
 LatencyParts divide_latency(const RequestRecord& record, double took_ms, std::string_view server_timing);

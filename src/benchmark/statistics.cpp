@@ -42,6 +42,7 @@ auto select_records(const std::deque<Record>& records, TimePoint begin, double d
 
 void RequestStatistics::add_request(const RequestRecord& record) {
   ++request_count_;
+  hedged_count_ += record.is_hedged ? 1 : 0;
   ++counts_[to_underlying(record.outcome)];
   const std::chrono::duration<double, std::milli> latency = record.reply_time - record.scheduled_time;
   if (record.outcome == Outcome::kFull) {
@@ -73,6 +74,7 @@ boost::json::object RequestStatistics::format_json(double duration_s) const {
           {"timeout", get_count(Outcome::kTimeout)},
           {"error", get_count(Outcome::kError)},
           {"dropped", get_count(Outcome::kDropped)},
+          {"hedged", hedged_count_},
           {"full_share", get_full_share()},
           {"full_per_s", std::llround(static_cast<double>(get_count(Outcome::kFull)) / duration_s)},
           {"p50_ms", format_latency(compute_latency_ms(0.5))},

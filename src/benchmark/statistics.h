@@ -24,6 +24,7 @@ class RequestStatistics {
 
  private:
   uint64_t request_count_ = 0;
+  uint64_t hedged_count_ = 0;
   std::array<uint64_t, to_underlying(Outcome::kDropped) + 1> counts_{};
   std::vector<double> full_latencies_ms_;
   std::vector<double> answered_latencies_ms_;  // Of full and partial answers.

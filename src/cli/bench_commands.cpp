@@ -239,6 +239,7 @@ void add_run_options(CLI::App& command, BenchArguments& arguments) {
   add_positive("--threads", load.thread_count, "Threads for connections");
   command.add_flag("--round-robin", load.is_round_robin,
                    "Rotate through the URLs, instead of preferring the one with the fewest open requests");
+  command.add_flag("--no-hedging", load.is_hedging_disabled, "Never repeat a stalled search on a second URL");
   add_positive("--max-in-flight", load.max_in_flight,
                "Beyond this many open requests, new ones count as misses");
   add_non_negative("--check-count", load.sample_count, "Answers to check against an exhaustive scan");

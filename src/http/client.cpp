@@ -48,6 +48,7 @@ struct ConnectionPool {
   std::deque<PendingRequest> pending_requests;
   size_t connecting_count = 0;
   Duration max_idle_time = kMaxIdleTime;
+  std::optional<HttpRequest> opening_request;  // For each spare connection. Set by open_connections().
   std::atomic<bool> is_shut_down = false;
 };
 
@@ -182,15 +183,30 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   bool is_closed_ = false;
 };
 
-std::shared_ptr<HttpConnection> take_idle_connection(ConnectionPool& pool) {
-  while (!pool.idle_connections.empty()) {
-    auto connection = pool.idle_connections.back().lock();
-    pool.idle_connections.pop_back();
-    if (connection && connection->is_open()) {
+// Returns the most recently used one, or null. It drops the closed ones before that.
+std::shared_ptr<HttpConnection> find_idle_connection(ConnectionPool& pool) {
+  for (; !pool.idle_connections.empty(); pool.idle_connections.pop_back()) {
+    if (auto connection = pool.idle_connections.back().lock(); connection && connection->is_open()) {
       return connection;
     }
   }
   return nullptr;
+}
+
+std::shared_ptr<HttpConnection> take_idle_connection(ConnectionPool& pool) {
+  auto connection = find_idle_connection(pool);
+  if (connection) {
+    pool.idle_connections.pop_back();
+  }
+  return connection;
+}
+
+void open_spare_connection(const std::shared_ptr<ConnectionPool>& pool) {
+  if (pool->opening_request && !find_idle_connection(*pool) && pool->connecting_count == 0) {
+    std::make_shared<HttpConnection>(pool)->start_request({*pool->opening_request,
+                                                           Clock::now() + kMaxIdleTime,
+                                                           [](const Result<HttpResponse>& /*response*/) {}});
+  }
 }
 
 void start_pending_requests(const std::shared_ptr<ConnectionPool>& pool) {
@@ -252,6 +268,7 @@ void HttpClient::send(HttpRequest request, Duration timeout, ResponseCallback on
     pool->pending_requests.push_back(
         {std::move(request), deadline, std::move(on_response), std::move(on_sending)});
     start_pending_requests(pool);
+    open_spare_connection(pool);
   });
 }
 
@@ -259,6 +276,7 @@ void HttpClient::open_connections(const HttpRequest& request, size_t connection_
   const auto unanswered = std::make_shared<std::latch>(static_cast<ptrdiff_t>(connection_count));
   pool_->loop.post([pool = pool_, request, connection_count, deadline = Clock::now() + timeout, unanswered] {
     pool->max_idle_time = kMaxPreopenedIdleTime;
+    pool->opening_request = request;
     for (size_t index = 0; index < connection_count; ++index) {
       std::make_shared<HttpConnection>(pool)->start_request(
           {request, deadline,
@@ -266,6 +284,10 @@ void HttpClient::open_connections(const HttpRequest& request, size_t connection_
     }
   });
   unanswered->wait();
+}
+
+bool HttpClient::needs_handshake() {
+  return pool_->tls && !find_idle_connection(*pool_);
 }
 
 Result<HttpResponse> HttpClient::send_blocking(HttpRequest request, Duration timeout) {

@@ -30,8 +30,12 @@ class HttpClient {
   [[nodiscard]] Result<HttpResponse> send_blocking(HttpRequest request, Duration timeout);
 
   // Blocks likewise, until `request` has been answered on each of connection_count new connections. From then
-  // on, idle connections stay open for minutes, so that a burst needs no handshakes.
+  // on, idle connections stay open for minutes, so that a burst needs no handshakes, and one more is opened
+  // likewise whenever a request leaves none idle.
   void open_connections(const HttpRequest& request, size_t connection_count, Duration timeout);
+
+  // Whether a request would now wait for a TLS handshake. Call it on the loop's thread.
+  bool needs_handshake();
 
  private:
   struct Pool;

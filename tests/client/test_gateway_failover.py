@@ -57,7 +57,8 @@ def test_queued_requests_leave_a_paused_gateway_together(monkeypatch):
 
     async def run_searches(urls):
         async with AsyncClient(urls) as client:
-            return await asyncio.gather(*(client.search("rent") for _ in range(20)))
+            # A hedge would end an interactive search before its timeout.
+            return await asyncio.gather(*(client.search("rent", priority="batch") for _ in range(20)))
 
     with (
         run_gateway(lambda port, _: held_ports.append(port)) as paused_url,

@@ -38,7 +38,7 @@ async def await_nested(coroutine, depth):
 def test_write_directly_after_task_cancel_cancels_the_request(monkeypatch, write, depth):
     requests = []
 
-    async def exchange_messages(self, request, headers):
+    async def exchange_messages(self, request, headers, hedge):
         requests.append(request)
         return await asyncio.Future() if len(requests) == 1 else SUCCESS
 
@@ -72,7 +72,7 @@ def test_exception_of_a_signal_handler_abandons_the_write(
         def rejection(self):
             raise error_type
 
-    async def exchange_messages(self, request, headers):
+    async def exchange_messages(self, request, headers, hedge):
         requests.append(request)
         if len(requests) == 1 and not is_between_attempts:
             raise error_type
@@ -90,7 +90,7 @@ def test_exception_of_a_signal_handler_abandons_the_write(
 def test_invalid_key_is_refused_and_blocks_no_later_write(monkeypatch, key):
     requests = []
 
-    async def exchange_messages(self, request, headers):
+    async def exchange_messages(self, request, headers, hedge):
         requests.append(request)
         return SUCCESS
 

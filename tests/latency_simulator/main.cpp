@@ -53,6 +53,8 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
                                                     {"latency", Balancing::kByLatency}};
   command.add_option("--balancing", scenario->balancing, "How clients choose a gateway")
       ->transform(CLI::CheckedTransformer(balancings));
+  command.add_flag("--client-hedges", scenario->has_client_hedges,
+                   "With --balancing latency, clients repeat stalled searches on a second gateway");
   command
       .add_option("--gateway-contention", scenario->gateway_contentions,
                   "Of each gateway's host; the mean is 1")

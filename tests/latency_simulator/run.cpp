@@ -1,6 +1,7 @@
 #include "latency_simulator/run.h"
 
 #include "benchmark/gateway_chooser.h"
+#include "benchmark/hedge_policy.h"
 #include "latency_simulator/fleet.h"
 
 namespace driftless::latency {
@@ -16,6 +17,7 @@ class Run {
     for (size_t index = 0; index < scenario.client_count; ++index) {
       clients_.push_back(fleet_.create_machine(kClientCoreCount, kClientCoreCount));
       choosers_.emplace_back(scenario.gateway_count, /*is_round_robin=*/false);
+      hedge_policies_.emplace_back(scenario.gateway_count);
     }
   }
 
@@ -34,6 +36,15 @@ class Run {
   }
 
  private:
+  struct Search {
+    size_t client_index = 0;
+    Seconds send_time{};
+    QueryPointer query;
+    HedgePolicy::Search hedging;
+    bool is_hedged = false;
+    bool is_answered = false;
+  };
+
   // A load balancer is assumed to avoid a lost gateway at once. Its open searches count as refused.
   // With a client, the result is one of the gateways at which it has the fewest open searches.
   size_t select_gateway(Random& random, std::optional<size_t> client_index = std::nullopt) {
@@ -62,26 +73,61 @@ class Run {
   void send_search(Seconds send_time) {
     const size_t client_index = search_count_++ % clients_.size();
     const size_t gateway_index = select_search_gateway(client_index);
-    ++open_counts_[{client_index, gateway_index}];
+    const auto search = std::make_shared<Search>(Search{
+        client_index, send_time,
+        fleet_.get_corpus().draw_query(query_random_, scenario_.traffic, scenario_.scan_costs.cost_sigma),
+        hedge_policies_[client_index].start_search(simulation_.get_time_point(), gateway_index)});
     ++unanswered_count_;
-    const auto on_answered = [=, this](Outcome outcome) {
+    send_attempt(search, gateway_index, /*is_hedge=*/false);
+    if (scenario_.has_client_hedges && scenario_.balancing == Balancing::kByLatency) {
+      schedule_hedge_check(search);
+    }
+  }
+
+  void send_attempt(const std::shared_ptr<Search>& search, size_t gateway_index, bool is_hedge) {
+    const size_t client_index = search->client_index;
+    ++open_counts_[{client_index, gateway_index}];
+    const auto on_answered = [=, this, start_time = simulation_.get_time_point()](Outcome outcome) {
       --open_counts_[{client_index, gateway_index}];
-      --unanswered_count_;
-      const Seconds latency = simulation_.get_time() - send_time;
+      const TimePoint now = simulation_.get_time_point();
       if (scenario_.balancing == Balancing::kByLatency) {
-        const TimePoint now = simulation_.get_time_point();
         choosers_[client_index].finish_request(now, gateway_index, /*has_failed=*/false);
-        choosers_[client_index].record_latency(now, gateway_index, std::chrono::round<Duration>(latency));
+        choosers_[client_index].record_latency(now, gateway_index, now - start_time);
       }
-      if (send_time >= scenario_.warm_up || outcome == Outcome::kWrong) {
-        fleet_.get_recorder().record_search(outcome, latency);
+      hedge_policies_[client_index].record_response(now, gateway_index, outcome == Outcome::kRefused);
+      if (search->is_answered || (is_hedge && outcome != Outcome::kFull)) {
+        return;
+      }
+      search->is_answered = true;
+      --unanswered_count_;
+      if (search->is_hedged && !is_hedge) {
+        hedge_policies_[client_index].record_lost_hedge(search->hedging);
+      }
+      if (search->send_time >= scenario_.warm_up || outcome == Outcome::kWrong) {
+        fleet_.get_recorder().record_search(outcome, simulation_.get_time() - search->send_time);
       }
     };
-    fleet_.get_gateway(gateway_index)
-        .send_search(
-            clients_[client_index],
-            fleet_.get_corpus().draw_query(query_random_, scenario_.traffic, scenario_.scan_costs.cost_sigma),
-            on_answered);
+    fleet_.get_gateway(gateway_index).send_search(clients_[client_index], search->query, on_answered);
+  }
+
+  void schedule_hedge_check(const std::shared_ptr<Search>& search) {
+    const Duration delay = search->hedging.check_time - simulation_.get_time_point();
+    simulation_.schedule_after(delay + 1us, [this, search] {
+      const TimePoint now = simulation_.get_time_point();
+      if (search->is_answered) {
+        return;
+      }
+      if (!hedge_policies_[search->client_index].try_start_hedge(now, search->hedging)) {
+        schedule_hedge_check(search);
+        return;
+      }
+      search->is_hedged = true;
+      const size_t gateway_index = choosers_[search->client_index].start_request(now, [&](size_t index) {
+        return index == search->hedging.gateway_index ? GatewayChooser::Availability::kExcluded
+                                                      : GatewayChooser::Availability::kReady;
+      });
+      send_attempt(search, gateway_index, /*is_hedge=*/true);
+    });
   }
 
   void schedule_search(Seconds send_time) {
@@ -136,6 +182,7 @@ class Run {
   const Seconds end_time_ = scenario_.warm_up + scenario_.duration;
   std::deque<Machine> clients_;
   std::deque<GatewayChooser> choosers_;                                     // By client.
+  std::deque<HedgePolicy> hedge_policies_;                                  // By client.
   std::map<std::pair<std::optional<size_t>, size_t>, size_t> open_counts_;  // By client and gateway.
   size_t search_count_ = 0;
   Random query_random_;  // Separate, so that a seed gives every design the same queries.

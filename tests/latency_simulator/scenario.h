@@ -47,6 +47,7 @@ struct Scenario {
 
   size_t client_count = 1;
   Balancing balancing = Balancing::kFewestOpen;
+  bool has_client_hedges = false;  // With kByLatency. See HedgePolicy.
   Traffic traffic;
   Seconds warm_up = 1s;
   double initial_rate_share =

@@ -52,6 +52,20 @@ TEST(GatewayChooser, avoids_a_gateway_that_was_slow_until_that_is_long_ago) {
   EXPECT_EQ(chooser.start_request(now + 10s), 0);
 }
 
+TEST(GatewayChooser, skips_an_excluded_gateway_and_avoids_a_handshake_while_that_is_faster) {
+  using enum GatewayChooser::Availability;
+  const auto get_availability = [](size_t index) {
+    return std::array{kExcluded, kNeedsHandshake, kReady}[index];
+  };
+  GatewayChooser chooser(3, /*is_round_robin=*/false);
+  std::vector<size_t> counts(3);
+  for (int count = 0; count < 100; ++count) {
+    ++counts[chooser.start_request(TimePoint(), get_availability)];
+  }
+  EXPECT_THAT(counts, ElementsAre(0, 1, 99));
+  EXPECT_EQ(GatewayChooser(3, /*is_round_robin=*/true).start_request(TimePoint(), get_availability), 1);
+}
+
 TEST(GatewayChooser, only_probes_a_gateway_that_fails_at_once) {
   EXPECT_THAT(count_requests(false, {20ms, 0ms, 20ms}, 1)[1],
               testing::AllOf(testing::Ge(20), testing::Le(30)));

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <latch>
+
 #include "common/limits.h"
 #include "http/client.h"
 #include "http/parser.h"
@@ -70,6 +72,23 @@ TEST_F(HttpTest, carries_errors_to_the_client) {
 TEST_F(HttpTest, answers_an_exception_with_500_and_goes_on) {
   EXPECT_EQ(client_->send_blocking({.target = "/throws"}, 60s).value().status, 500);
   EXPECT_EQ(client_->send_blocking({.target = "/a"}, 60s).value().status, 200);
+}
+
+TEST_F(HttpTest, opens_a_spare_connection_when_a_request_takes_the_last_idle_one) {
+  EventLoop loop("counting-server");
+  std::latch opening_requests(2);
+  HttpServer server({&loop}, [&](HttpRequest request) {
+    if (request.target == "/open") {
+      opening_requests.count_down();
+    }
+    return echo_request(std::move(request));
+  });
+  const auto client =
+      HttpClient::create(client_loop_, "http://" + server.listen("127.0.0.1:0").value()).value();
+  client->open_connections({.target = "/open"}, 1, 60s);
+  EXPECT_EQ(client->send_blocking({.target = "/a"}, 60s).value().status, 200);
+  opening_requests.wait();
+  loop.stop();
 }
 
 TEST_F(HttpTest, times_out_when_the_server_stalls) {

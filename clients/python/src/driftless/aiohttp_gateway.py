@@ -9,6 +9,7 @@ import struct
 import sys
 import time
 import weakref
+from collections.abc import Coroutine
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any
@@ -16,7 +17,15 @@ from typing import Any
 import aiohttp
 from yarl import URL
 
-from driftless.gateway import CONNECT_TIMEOUT_S, Attempt, Gateway, Request, set_reset_on_close
+from driftless.gateway import (
+    CONNECT_TIMEOUT_S,
+    Attempt,
+    Gateway,
+    Hedge,
+    HedgeAnswered,
+    Request,
+    set_reset_on_close,
+)
 
 # Further requests to one gateway wait for a connection, so that many tasks do not exhaust the file descriptors.
 MAX_CONNECTION_COUNT = 128
@@ -139,6 +148,24 @@ class ExchangeConnector(aiohttp.TCPConnector):
         return connection
 
 
+async def race_hedge(exchange: Coroutine[Any, Any, Attempt], hedge: Hedge) -> Attempt:
+    """Returns the result of exchange, or raises HedgeAnswered. It cancels the request that loses."""
+    first_task = asyncio.create_task(exchange)
+    tasks: list[asyncio.Task[Any]] = [first_task]
+    try:
+        while len(tasks) == 1 and not first_task.done():
+            await asyncio.wait(tasks, timeout=hedge.compute_wait_s())
+            if not first_task.done() and hedge.try_start():
+                tasks.append(hedge_task := asyncio.create_task(hedge.send_request()))
+                await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                if not first_task.done() and (answer := hedge_task.result()) is not None:
+                    raise HedgeAnswered(answer)
+        return await first_task
+    finally:
+        if cancelled_tasks := [task for task in tasks if task.cancel()]:
+            await asyncio.wait(cancelled_tasks)
+
+
 class AiohttpGateway(Gateway):
     _session: aiohttp.ClientSession | None = None
     _is_close_pending = False
@@ -152,9 +179,9 @@ class AiohttpGateway(Gateway):
             session, self._session = self._session, None
             await session.close()
 
-    async def send_request(self, request: Request) -> Attempt:
+    async def send_request(self, request: Request, hedge: Hedge | None = None) -> Attempt:
         try:
-            return await super().send_request(request)
+            return await super().send_request(request, hedge)
         finally:
             if self._is_close_pending:
                 await self.close()
@@ -170,7 +197,13 @@ class AiohttpGateway(Gateway):
             )
         return self._session
 
-    async def _exchange_messages(self, request: Request, headers: dict[str, str]) -> Attempt:
+    async def _exchange_messages(
+        self, request: Request, headers: dict[str, str], hedge: Hedge | None
+    ) -> Attempt:
+        exchange = self._acquire_and_send(request, headers)
+        return await (exchange if hedge is None else race_hedge(exchange, hedge))
+
+    async def _acquire_and_send(self, request: Request, headers: dict[str, str]) -> Attempt:
         """A request that waits for a connection fails with those ahead of it, and so moves to another gateway."""
         session, queue_time_s = self._open_session(), time.monotonic()
         async with self._connection_semaphore:

@@ -9,7 +9,8 @@ import weakref
 from collections import deque
 from collections.abc import Iterator
 
-from driftless.gateway import CONNECT_TIMEOUT_S, Attempt, Gateway, Request, set_reset_on_close
+from driftless.blocking_hedge import BlockingHedge
+from driftless.gateway import CONNECT_TIMEOUT_S, Attempt, Gateway, Hedge, Request, set_reset_on_close
 from driftless.tls import TlsConnection
 
 # Each part of a body has the whole timeout of its request, so that a slow upload is no silence.
@@ -66,7 +67,9 @@ class BlockingGateway(Gateway):
         # A forked process must not use its parent's sockets. There is no lock, which fork could copy while held.
         self._idle_connections_by_pid: dict[int, deque[http.client.HTTPConnection]] = {}
 
-    async def _exchange_messages(self, request: Request, headers: dict[str, str]) -> Attempt:
+    async def _exchange_messages(
+        self, request: Request, headers: dict[str, str], hedge: Hedge | None
+    ) -> Attempt:
         try:
             connection = self._acquire_connection()
         except OSError as error:
@@ -88,6 +91,8 @@ class BlockingGateway(Gateway):
                     content,
                     encoded_headers,
                 )
+            if hedge is not None:
+                BlockingHedge(hedge).wait_for_response(connection.sock)
             response = connection.getresponse()
             body = response.read()
         except (OSError, http.client.HTTPException) as error:

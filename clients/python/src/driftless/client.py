@@ -11,6 +11,7 @@ from driftless.blocking_gateway import BlockingGateway
 from driftless.gateway import Gateway
 from driftless.models import WallRemoval
 from driftless.operations import Operations
+from driftless.run_blocking import run_blocking
 
 Parameters = ParamSpec("Parameters")
 Value = TypeVar("Value")
@@ -27,16 +28,6 @@ class BlockingOperations(Operations):
 
     async def _sleep(self, duration_s: float) -> None:
         time.sleep(duration_s)
-
-
-def run_blocking(awaitable: Awaitable[Value]) -> Value:
-    """Runs an awaitable that never suspends."""
-    try:
-        next(awaitable.__await__())
-    except StopIteration as stop:
-        value: Value = stop.value
-        return value
-    raise TypeError("an argument needs an event loop: pass an ordinary iterable, or use AsyncClient")
 
 
 def wrap_method(
@@ -81,7 +72,8 @@ class Client:
     """A thread-safe client of one cluster.
 
     A request goes to the gateway with the fewest open requests. If that one fails or refuses, it goes to the
-    next, and is retried for retry_timeout_s. A retried write is applied once.
+    next, and is retried for retry_timeout_s. A retried write is applied once. A search that stalls is also sent
+    to a second gateway.
 
     ssl_context verifies https gateways; the default trusts the system's certificate authorities.
     date_order converts metadata such as 01/03/2024 to YYYY-MM-DD. It is "dmy", "mdy" or "ymd", or a list such as

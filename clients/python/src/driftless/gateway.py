@@ -8,9 +8,10 @@ import ssl
 import struct
 import time
 from abc import ABC, abstractmethod
+from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Literal, Protocol
 from urllib.parse import urlsplit
 
 from driftless.errors import RequestError
@@ -21,6 +22,9 @@ CONNECT_TIMEOUT_S = 3.0
 INVALID_HEADER_CHARACTER = re.compile(r"[\x00-\x08\x0a-\x1f\x7f\ud800-\udfff]")
 # A gateway that fails at once has no open requests, so it ranks last for this long.
 AVOIDANCE_S = 5.0
+# A stalled gateway would attract all requests, so a search that a hedge has ended counts as open for this long.
+ABANDONED_SEARCH_PENALTY_S = 1.0
+MAX_ABANDONED_SEARCH_COUNT = 128
 # A gateway's mean latency gives each search this weight, and halves in this time without one.
 LATENCY_SAMPLE_WEIGHT = 0.05
 LATENCY_HALF_LIFE_S = 2.0
@@ -55,6 +59,8 @@ class Request:
     """Set for a change whose repetition no gateway recognizes. at_most_once if that could undo a later change."""
     is_rate_limit_expected: bool = False
     """Whether the retry timeout starts only after the first Retry-After."""
+    may_hedge: bool = False
+    """Set for a search that is cheap enough to be sent to two gateways at once."""
 
     def __post_init__(self) -> None:
         """A write with an invalid header could be neither sent nor cancelled."""
@@ -77,6 +83,26 @@ class Attempt:
     failure: str = ""
     is_outcome_unknown: bool = False
     retry_after_s: float = 0.0
+    is_refusal: bool = False
+    """Whether the status is 429."""
+
+
+class Hedge(Protocol):
+    """The repetition of a search on another gateway."""
+
+    def compute_wait_s(self) -> float:
+        """Returns the time until the next call of try_start."""
+
+    def try_start(self) -> bool:
+        """If it returns True, call send_request once, and this method no more."""
+
+    async def send_request(self) -> Attempt | None:
+        """Returns None unless the result is a full answer."""
+
+
+class HedgeAnswered(Exception):  # noqa: N818
+    def __init__(self, attempt: Attempt) -> None:
+        self.attempt = attempt
 
 
 class Gateway(ABC):
@@ -94,12 +120,20 @@ class Gateway(ABC):
         self._failure_time_s = -math.inf
         self._mean_latency_s = 0.0
         self._sample_time_s = -math.inf
+        self._abandonment_times_s: deque[float] = deque(maxlen=MAX_ABANDONED_SEARCH_COUNT)
+        self.response_time_s = -math.inf
 
     def compute_cost(self) -> float:
         """The open requests, weighted by the recent latency of searches."""
-        return (
-            self.count_open_requests() * (self._estimate_latency_s() + LATENCY_OFFSET_S) ** LATENCY_EXPONENT
-        )
+        request_count = self.count_open_requests()
+        min_time_s = time.monotonic() - ABANDONED_SEARCH_PENALTY_S
+        if self._abandonment_times_s and self._abandonment_times_s[-1] > min_time_s:
+            request_count += sum(time_s > min_time_s for time_s in self._abandonment_times_s.copy())
+        return request_count * (self._estimate_latency_s() + LATENCY_OFFSET_S) ** LATENCY_EXPONENT
+
+    def record_abandoned_search(self, age_s: float) -> None:
+        self._abandonment_times_s.append(time.monotonic())
+        self.record_search_latency(age_s)
 
     def record_search_latency(self, latency_s: float) -> None:
         mean_s = self._estimate_latency_s()
@@ -119,7 +153,8 @@ class Gateway(ABC):
         failure_time_s = self._failure_time_s
         return failure_time_s if time.monotonic() - failure_time_s < AVOIDANCE_S else -math.inf
 
-    async def send_request(self, request: Request) -> Attempt:
+    async def send_request(self, request: Request, hedge: Hedge | None = None) -> Attempt:
+        """If hedge gets a full answer first, it abandons request and raises HedgeAnswered."""
         headers = self._headers | request.headers
         if request.idempotency_key is not None:
             headers["Idempotency-Key"] = request.idempotency_key
@@ -127,7 +162,7 @@ class Gateway(ABC):
         try:
             open_requests.add(token)
             start_time_s = time.monotonic()
-            attempt = await self._exchange_messages(request, headers)
+            attempt = await self._exchange_messages(request, headers, hedge)
             if request.path == "/v1/search" and attempt.reply is not None:
                 self.record_search_latency(time.monotonic() - start_time_s)
             self._failure_time_s = time.monotonic() if attempt.failure else -math.inf
@@ -139,12 +174,15 @@ class Gateway(ABC):
     async def close(self) -> None: ...
 
     @abstractmethod
-    async def _exchange_messages(self, request: Request, headers: dict[str, str]) -> Attempt:
+    async def _exchange_messages(
+        self, request: Request, headers: dict[str, str], hedge: Hedge | None
+    ) -> Attempt:
         """Sends request at most once. If it gets no response, it resets the connection."""
 
     def _parse_response(
         self, status: int, reason: str, get_header: Callable[[str, str], str], body: bytes
     ) -> Attempt:
+        self.response_time_s = time.monotonic()
         try:
             reply = decode_json(body)
             if status == 200:
@@ -163,4 +201,5 @@ class Gateway(ABC):
             failure=f"{self._url}: {message} (status={status})",
             is_outcome_unknown=status != 429,
             retry_after_s=float(retry_after) if retry_after.isdecimal() else 0.0,
+            is_refusal=status == 429,
         )

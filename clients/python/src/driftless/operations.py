@@ -185,15 +185,16 @@ class Operations(BackupMethods, SearchListMethods, WallMethods, ABC):
             "rerank": rerank or None,
             "cursor": cursor,
         }
-        body = {"query": query, "k": k, "timeout_ms": timeout_ms} | encode_text_conditions(
-            contains, excludes, match, scope
-        )
+        text_conditions = encode_text_conditions(contains, excludes, match, scope)
+        # Text conditions can cost the nodes seconds.
+        may_hedge = priority != "batch" and not text_conditions
+        body = {"query": query, "k": k, "timeout_ms": timeout_ms} | text_conditions
         options |= {"hits_per_group": hits_per_group, "min_score": min_score, "priority": priority}
         options["fields"] = complete_fields(fields)
         body |= {name: value for name, value in options.items() if value is not None}
         timeout_s = max(timeout_ms, 0) / 1000 + SEARCH_GRACE_PERIOD_S
         reply = await self._transport.send_request(
-            Request("POST", "/v1/search", encode_json(body), timeout_s=timeout_s)
+            Request("POST", "/v1/search", encode_json(body), timeout_s=timeout_s, may_hedge=may_hedge)
         )
         result = convert_result(reply)
         if isinstance(result, DriftlessError):

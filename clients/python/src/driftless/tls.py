@@ -31,6 +31,7 @@ class TlsSocket(socket.socket):
         timeout_s = plain_socket.gettimeout()
         super().__init__(fileno=plain_socket.detach())
         self.settimeout(timeout_s)
+        self._read_ahead = b""
         with openssl_lock:
             self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
             context = context or ssl.create_default_context()
@@ -45,12 +46,29 @@ class TlsSocket(socket.socket):
             remaining = remaining[self._call_openssl(self._session.write, remaining[:CHUNK_BYTES]) :]
 
     def recv_into(self, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
+        data, self._read_ahead = self._read_ahead, b""
         try:
-            data = self._call_openssl(self._session.read, min(nbytes or len(buffer), CHUNK_BYTES))
+            data = data or self._call_openssl(self._session.read, min(nbytes or len(buffer), CHUNK_BYTES))
         except ssl.SSLEOFError:
             return 0
         buffer[: len(data)] = data
         return len(data)
+
+    def receive_records(self) -> bool:
+        """Reads the socket once. Returns False if recv_into would still block, as after a session ticket."""
+        self._receive_data()
+        try:
+            with openssl_lock:
+                self._read_ahead = self._session.read(1)
+        except ssl.SSLWantReadError:
+            return False
+        return True
+
+    def _receive_data(self) -> None:
+        if data := super().recv(CHUNK_BYTES):
+            self._incoming.write(data)
+        else:
+            self._incoming.write_eof()
 
     def _call_openssl(self, function: Callable[..., Value], *arguments: Any) -> Value:
         while True:
@@ -59,10 +77,7 @@ class TlsSocket(socket.socket):
                     result = function(*arguments)
             except ssl.SSLWantReadError:
                 self._send_pending_data()
-                if data := super().recv(CHUNK_BYTES):
-                    self._incoming.write(data)
-                else:
-                    self._incoming.write_eof()
+                self._receive_data()
             else:
                 self._send_pending_data()
                 return result

@@ -10,6 +10,8 @@ from typing import TypeVar
 
 from driftless.errors import RequestError, UnavailableError, UnknownOutcomeError
 from driftless.gateway import Attempt, Gateway, Request, is_retryable
+from driftless.hedged_search import HedgedSearch
+from driftless.hedging import HedgePolicy
 from driftless.models import JsonObject
 from driftless.open_writes import OpenWrites, list_prefixes
 
@@ -61,6 +63,7 @@ class Transport:
         # The writes with an unknown outcome, which a proxy or the network may still deliver.
         self._abandoned_writes: set[Request] = set()
         self._open_writes = OpenWrites() if has_event_loop else None
+        self._hedge_policy = HedgePolicy()
 
     async def close(self) -> None:
         for gateway in self._gateways:
@@ -141,10 +144,18 @@ class Transport:
                 if failure is not None:
                     message = f"cannot cancel an earlier write with an unknown outcome: {failure.failure}"
                     return replace(failure, failure=message, is_outcome_unknown=False)
-        attempt = await gateway.send_request(request)
+        if request.may_hedge and len(self._gateways) > 1:
+            gateway, attempt = await HedgedSearch(
+                self._hedge_policy, request, gateway, lambda: self._select_other_gateway(gateway_index)
+            ).run_attempts()
+        else:
+            attempt = await gateway.send_request(request)
         if not attempt.failure:
-            self._current_index = gateway_index
+            self._current_index = self._gateways.index(gateway)
         return attempt
+
+    def _select_other_gateway(self, gateway_index: int) -> Gateway:
+        return next(self._gateways[index] for index in self.rank_gateways() if index != gateway_index)
 
     async def _cancel_write(
         self, gateway: Gateway, abandoned: Request, ids: Sequence[str] | None
