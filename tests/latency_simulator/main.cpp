@@ -47,6 +47,15 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
       ->transform(CLI::CheckedTransformer(faults));
   command.add_option("--rate", scenario->traffic.searches_per_s, "Searches per second")
       ->check(CLI::PositiveNumber);
+  command.add_option("--k", scenario->traffic.k, "Of every search")->check(CLI::Range(1, 100));
+  command
+      .add_option_function<double>(
+          "--byte-cost-ns",
+          [scenario](double value) {
+            scenario->environment.byte_cost = scenario->environment.socket_byte_cost = 1ns * value;
+          },
+          "Of the network path, and again of the thread that sends or receives")
+      ->check(CLI::NonNegativeNumber);
   command.add_option("--nodes", scenario->node_count, "All nodes")->check(CLI::Range(3, 100000));
   const std::map<std::string, Balancing> balancings{{"random", Balancing::kRandom},
                                                     {"fewest-open", Balancing::kFewestOpen},

@@ -18,6 +18,7 @@ Corpus::Corpus(uint32_t shard_count) : ids_(shard_count) {
 QueryPointer Corpus::draw_query(Random& random, const Traffic& traffic, double cost_sigma) const {
   auto query = std::make_shared<Query>();
   query->k = draw_uniform(random) < traffic.large_k_share ? 25 + random.draw_below(76) : 10;
+  query->k = traffic.k.value_or(query->k);
   draw_uniform(random);  // Keeps the queries of each seed as they were in the calibrations.
   query->cost_factor = draw_lognormal(random, cost_sigma);
   // That is enough for a node to have the hits that it is asked for.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,6 +15,7 @@ namespace driftless::latency {
 struct Traffic {
   double searches_per_s = 6000;
   double large_k_share = 0.15;  // Those with a k from 25 to 100, instead of 10.
+  std::optional<uint32_t> k;    // Replaces that mix.
   double writes_per_s = 35;
 };
 
