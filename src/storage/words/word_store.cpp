@@ -71,7 +71,7 @@ Status add_texts(const ShardView& view, std::span<const PassageRecord> records, 
   }
   for (size_t index = 0; index < records.size() && !builder.is_full(); ++index) {
     if (texts) {
-      builder.add_passage(records[index].version, (*texts)[index]);
+      builder.add_passage(records[index].version, (*texts)[index], records[index].text_hash);
       pace_thread();
     } else if (records.size() > 1) {
       DRIFTLESS_RETURN_IF_ERROR(add_texts(view, records.subspan(index, 1), builder));
@@ -218,7 +218,8 @@ Result<WordStore::SegmentPointer> WordStore::build_segment(const ShardView& view
         std::exchange(end, std::min(range.end, end - end % kGroupVersionCount + kGroupVersionCount));
     std::vector<PassageRecord> records;
     DRIFTLESS_RETURN_IF_ERROR(view.visit_records({begin, end}, [&](PassageRecord& record) {
-      records.push_back(std::move(record));
+      records.push_back(
+          {.version = record.version, .text_hash = record.text_hash});  // All that a read needs.
       return true;
     }));
     DRIFTLESS_RETURN_IF_ERROR(add_texts(view, records, builder));

@@ -164,7 +164,7 @@ class WordSegmentBuilder::State {
     }
   }
 
-  void add_passage(Version version, std::string_view stored_text) {
+  void add_passage(Version version, std::string_view stored_text, uint64_t text_hash) {
     DRIFTLESS_CHECK(version - begin_ < kMaxWordSegmentVersionCount);
     const auto offset = static_cast<uint16_t>(version - begin_);
     text_bytes_ += stored_text.size();
@@ -174,22 +174,19 @@ class WordSegmentBuilder::State {
     words_.add_tokens(graph_, sequence_);
     if (graph_.has_alternatives()) {
       add_alternatives(offset);
+    } else if (!sequence_.empty()) {
+      first_words_.push_back({sequence_.front(), offset});
     }
     append_sequence();
-    passages_.push_back({offset, hash_bytes(stored_text), all_words_.size()});
+    passages_.push_back({offset, text_hash, all_words_.size()});
     update_size_estimate();
 
-    other_lists_[make_term(WordTermKind::kIndexed)].push_back(offset);
     if (const size_t token_count = graph_.compute_min_token_count();
         token_count <= kMaxLengthTermTokenCount) {
-      other_lists_[make_length_term(token_count)].push_back(offset);
+      length_lists_[std::bit_width(token_count)].push_back(offset);
     }
-    visit_next_tokens(0, [&](std::string_view token, TokenNode /*end*/) {
-      other_lists_[make_term(WordTermKind::kFirstWord, token)].push_back(offset);
-    });
     if (graph_.get_last_node() > 0) {
-      other_lists_[make_term(WordTermKind::kLastWord, graph_.get_token(graph_.get_last_node() - 1))]
-          .push_back(offset);
+      last_words_.push_back({sequence_[graph_.get_last_node() - 1], offset});
     }
   }
 
@@ -205,11 +202,17 @@ class WordSegmentBuilder::State {
     WordSegmentWriter writer(make_header(end));
     sort_occurrences(candidates);
     const WordLists word_lists = encode_words(version_count, candidates);
-    write_other_terms({WordTermKind::kLastWord, WordTermKind::kIndexed, WordTermKind::kLength}, version_count,
-                      writer);
+    const std::vector<WordId> sorted_words = sort_words(words_);
+    write_edge_words(WordTermKind::kLastWord, last_words_, sorted_words, version_count, writer);
+    std::vector<uint16_t> indexed_offsets(passages_.size());
+    std::ranges::transform(passages_, indexed_offsets.begin(), &Passage::offset);
+    write_list(make_term(WordTermKind::kIndexed), indexed_offsets, version_count, writer);
+    for (size_t width = 0; width < length_lists_.size(); ++width) {
+      write_list(make_length_term((size_t{1} << width) - 1), length_lists_[width], version_count, writer);
+    }
     write_pairs(candidates, writer);
-    write_other_terms({WordTermKind::kFirstWord}, version_count, writer);
-    for (const WordId word : sort_words(words_)) {
+    write_edge_words(WordTermKind::kFirstWord, first_words_, sorted_words, version_count, writer);
+    for (const WordId word : sorted_words) {
       writer.append_term(make_term(WordTermKind::kWord, words_.get_word(word)), word_lists.get_list(word));
     }
     return verify_word_characters(characters_).map([&] { return writer.take_bytes(); });
@@ -226,6 +229,12 @@ class WordSegmentBuilder::State {
   struct PairCandidate {
     WordId id;
     std::optional<RowBitmap> offsets;  // Only if enough passages have it.
+  };
+
+  // The first or the last word of a passage.
+  struct EdgeWord {
+    WordId id;
+    uint16_t offset;
   };
 
   struct EncodedPair {
@@ -275,8 +284,11 @@ class WordSegmentBuilder::State {
     graph_.visit_skip_closure(node, [&](TokenNode begin) { graph_.visit_tokens(begin, visit); });
   }
 
-  // Adds the words, pairs and last words of the paths that use a join or a skip.
+  // Adds the first words, and the words, pairs and last words of the paths that use a join or a skip.
   void add_alternatives(uint16_t offset) {
+    visit_next_tokens(0, [&](std::string_view token, TokenNode /*end*/) {
+      first_words_.push_back({words_.add_word(token), offset});
+    });
     for (TokenNode node = 0; node < graph_.get_last_node(); ++node) {
       graph_.visit_tokens(node, [&](std::string_view token, TokenNode end) {
         visit_next_tokens(end, [&](std::string_view next_token, TokenNode next_end) {
@@ -287,7 +299,7 @@ class WordSegmentBuilder::State {
         graph_.visit_skip_closure(end, [&](TokenNode reached) {
           if (reached == graph_.get_last_node()) {
             sequence_.insert(sequence_.end(), {kNoWord, words_.add_word(token)});
-            other_lists_[make_term(WordTermKind::kLastWord, token)].push_back(offset);
+            last_words_.push_back({sequence_.back(), offset});
           }
         });
       });
@@ -380,18 +392,30 @@ class WordSegmentBuilder::State {
     return word_lists;
   }
 
-  void write_other_terms(std::initializer_list<WordTermKind> kinds, size_t version_count,
+  static void write_list(const std::string& term, std::span<const uint16_t> offsets, size_t version_count,
                          WordSegmentWriter& writer) {
-    std::vector<std::pair<std::string_view, std::span<uint16_t>>> lists;
-    for (auto& [term, list] : other_lists_) {
-      if (std::ranges::find(kinds, WordTermKind{term.front()}) != kinds.end()) {
-        lists.emplace_back(term, list);
-      }
-    }
-    std::ranges::sort(lists, {}, [](const auto& entry) { return entry.first; });
-    for (const auto& [term, list] : lists) {
-      const std::span<const uint16_t> offsets = remove_duplicates(list);
+    if (!offsets.empty()) {
       writer.append_term(term, {offsets.size(), encode_postings(offsets, version_count)});
+    }
+  }
+
+  void write_edge_words(WordTermKind kind, std::span<const EdgeWord> edges,
+                        std::span<const WordId> sorted_words, size_t version_count,
+                        WordSegmentWriter& writer) const {
+    std::vector<uint32_t> begins(sorted_words.size() + 1);  // By ID, in offsets.
+    for (const EdgeWord& edge : edges) {
+      ++begins[edge.id];
+    }
+    std::inclusive_scan(begins.begin(), begins.end(), begins.begin());
+    std::vector<uint16_t> offsets(edges.size());
+    for (size_t index = edges.size(); index-- > 0;) {
+      offsets[--begins[edges[index].id]] = edges[index].offset;
+    }
+    for (const WordId word : sorted_words) {
+      if (const size_t count = begins[word + 1] - begins[word]; count > 0) {
+        write_list(make_term(kind, words_.get_word(word)),
+                   remove_duplicates(std::span(offsets).subspan(begins[word], count)), version_count, writer);
+      }
     }
   }
 
@@ -462,7 +486,10 @@ class WordSegmentBuilder::State {
   ScratchVector<WordOccurrence> occurrences_;
   std::vector<Passage> passages_;
   SegmentVocabulary words_;
-  absl::flat_hash_map<std::string, std::vector<uint16_t>> other_lists_;  // By term.
+  std::vector<EdgeWord> first_words_;
+  std::vector<EdgeWord> last_words_;
+  // By the bit width of the token count.
+  std::array<std::vector<uint16_t>, std::bit_width(kMaxLengthTermTokenCount) + 1> length_lists_;
 };
 
 WordSegmentBuilder::WordSegmentBuilder(Version begin, size_t pair_divisor)
@@ -474,8 +501,9 @@ size_t WordSegmentBuilder::free_idle_buffers(TimePoint max_use_time) {
   return BuildBufferPool::get_instance().take_idle_buffers(max_use_time).size();
 }
 
-void WordSegmentBuilder::add_passage(Version version, std::string_view stored_text) {
-  state_->add_passage(version, stored_text);
+void WordSegmentBuilder::add_passage(Version version, std::string_view stored_text,
+                                     std::optional<uint64_t> text_hash) {
+  state_->add_passage(version, stored_text, text_hash ? *text_hash : hash_bytes(stored_text));
 }
 
 bool WordSegmentBuilder::is_full() const {

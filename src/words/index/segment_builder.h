@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -23,8 +24,8 @@ class WordSegmentBuilder {
   // until max_use_time, and returns for how many builders they sufficed. It is thread-safe.
   static size_t free_idle_buffers(TimePoint max_use_time);
 
-  // Versions ascend, and are below begin + kMaxWordSegmentVersionCount.
-  void add_passage(Version version, std::string_view stored_text);
+  // Versions ascend, and are below begin + kMaxWordSegmentVersionCount. text_hash saves its hash_bytes().
+  void add_passage(Version version, std::string_view stored_text, std::optional<uint64_t> text_hash = {});
   // True once the texts, or the memory that their segment takes to build, have reached their limit.
   bool is_full() const;
   // Returns the version after the last added one.
