@@ -13,6 +13,11 @@ namespace driftless {
 // Reuses its buffers between texts.
 class TextAtoms {
  public:
+  static bool has_avx512();
+
+  // The atoms and their hashes do not depend on uses_avx512.
+  explicit TextAtoms(bool uses_avx512 = has_avx512()) : uses_avx512_(uses_avx512) {}
+
   void clear() { count_ = 0; }
   // No atom spans two texts.
   void append_text(std::string_view text);
@@ -36,6 +41,7 @@ class TextAtoms {
   const uint64_t* get_hashes() const { return hashes_.data(); }
 
  private:
+  bool uses_avx512_;
   std::vector<char> text_;
   std::vector<uint32_t> offsets_;
   std::vector<uint64_t> hashes_;

@@ -75,6 +75,22 @@ TEST(SymbolCodingTest, encodes_a_batch_like_each_of_its_texts) {
   }
 }
 
+TEST(SymbolCodingTest, each_instruction_set_gives_the_same_atoms) {
+  std::mt19937 random(4);
+  TextAtoms expected(/*uses_avx512=*/false);
+  TextAtoms actual;
+  for (int round = 0; round < 1000; ++round) {
+    const std::string text = generate_text(random);
+    expected.append_text(text);
+    actual.append_text(text);
+  }
+  ASSERT_EQ(actual.get_count(), expected.get_count());
+  for (size_t index = 0; index < actual.get_count(); ++index) {
+    ASSERT_EQ(actual.get_bytes(index, index + 1), expected.get_bytes(index, index + 1));
+    ASSERT_EQ(actual.extend_hash(0, index), expected.extend_hash(0, index));
+  }
+}
+
 TEST(SymbolCodingTest, learns_what_several_sources_share_and_nothing_that_one_repeats) {
   const std::string clause = " shall be governed by the laws of Delaware";
   std::vector<TrainingText> texts;
