@@ -1,5 +1,7 @@
 #include "gateway/documents/document_write.h"
 
+#include <cstring>
+
 #include "common/cluster_version.h"
 #include "common/hash.h"
 #include "gateway/documents/document_plan.h"
@@ -205,7 +207,7 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
   }
   // Shards check the stored metadata against their own schema, so only the line of a file needs a current
   // one.
-  if (body.find(kSourceField) != std::string::npos) {
+  if (memmem(body.data(), body.size(), kSourceField.data(), kSourceField.size()) != nullptr) {
     std::ignore = co_await refresh_schema(context);
   }
   rules.schema = context.schema_cache.get_schema();
