@@ -8,6 +8,7 @@
 #include "common/concurrency/event_loop.h"
 #include "common/concurrency/mutex.h"
 #include "common/types.h"
+#include "node/dirty_pages.h"
 #include "proto/control.pb.h"
 
 namespace driftless {
@@ -30,7 +31,9 @@ class ResourceMonitor {
   void measure_resources();
 
   const std::filesystem::path database_directory_;
-  TimePoint next_listing_time_;  // Used on the loop's thread.
+  // These two are used on the loop's thread.
+  TimePoint next_listing_time_;
+  DirtyPageLimiter dirty_page_limiter_;
   std::atomic<bool> has_room_for_upgrade_ = true;
   std::atomic<bool> has_room_for_bulk_changes_ = true;
   mutable Mutex mutex_;
