@@ -165,7 +165,7 @@ void TextAtoms::append_text(std::string_view text) {
     offsets_.resize(capacity);
     hashes_.resize(capacity);
   }
-  std::ranges::copy(text, &text_[begin]);
+  text.copy(&text_[begin], text.size());  // The std::ranges::copy of GCC 12 would loop over the bytes.
   count_ += (uses_avx512_ ? split_atoms_with_avx512 : split_atoms)(text_.data(), begin, begin + text.size(),
                                                                    &offsets_[count_], &hashes_[count_]);
 }
