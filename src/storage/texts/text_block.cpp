@@ -10,7 +10,8 @@ namespace {
 
 // Enough for the unfinished packs of about 20 shards.
 constexpr size_t kMaxTotalBytes = size_t{128} << 20;
-// A block that outlives its memtable is flushed and compacted, so many shards should not all have pending packs.
+// A block that outlives its memtable is flushed and compacted, so many shards should not all have pending
+// packs.
 constexpr size_t kMaxAmpleBytes = size_t{48} << 20;
 
 std::atomic<size_t> total_bytes = 0;

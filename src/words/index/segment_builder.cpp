@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "common/concurrency/mutex.h"
+#include "common/concurrency/pacer.h"
 #include "common/hash.h"
 #include "index/store/scratch_vector.h"
 #include "words/index/common_ranks.h"
@@ -362,6 +363,7 @@ class WordSegmentBuilder::State {
         __builtin_prefetch(output + 8);
         *output = {passage.offset, indexes[words[position + 1] + 1]};
       }
+      pace_thread();
     }
   }
 
@@ -388,6 +390,7 @@ class WordSegmentBuilder::State {
       if (count >= min_pair_passage_count_) {
         candidates_by_id[word]->offsets.emplace(version_count).insert_rows(offsets);
       }
+      pace_thread();
     }
     return word_lists;
   }
@@ -466,6 +469,7 @@ class WordSegmentBuilder::State {
             {pair.posting_count, pair.bytes});
       }
       pairs.clear();
+      pace_thread();
     }
   }
 

@@ -140,7 +140,8 @@ void store_arrays(const PartitionArrays& arrays, const EncodedTable& table, Cell
       choose_page_size(layout));
   std::byte* next = bytes.data();
   const auto store = [&]<typename Array>(const Array& array) {
-    std::ranges::copy(std::as_bytes(std::span(array)), next);
+    const std::span<const std::byte> source = std::as_bytes(std::span(array));
+    std::copy_n(source.data(), source.size(), next);  // The std::ranges::copy of GCC 12 would loop.
     return reinterpret_cast<const typename Array::value_type*>(
         std::exchange(next, next + get_padded_size(array)));
   };

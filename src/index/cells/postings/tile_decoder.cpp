@@ -199,7 +199,7 @@ void TileDecoder::decode_rows(std::span<const std::string_view> rows) {
     keys_.resize(std::bit_ceil(max_key_count));
   }
   for (uint32_t offset = 0, lane = 0; const std::string_view row : rows) {
-    std::ranges::copy(row, &bytes_[offset]);
+    row.copy(&bytes_[offset], row.size());
     rows_[lane++] = {8 * offset, 0, &keys_[size_t{8} * offset], 0};
     offset += row.size() + TermKeyReader::kPaddingBytes;
   }
