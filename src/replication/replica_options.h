@@ -14,8 +14,9 @@ struct ReplicaOptions {
   size_t max_in_flight_bytes = size_t{8} << 20;
   // propose() refuses while more than this is not yet applied on every in-sync member.
   size_t max_pending_bytes = size_t{32} << 20;
-  // The entries not yet applied on every in-sync member, at which is_proposal_window_full() holds.
-  uint64_t proposal_window_entry_count = 128;
+  // The entries not yet applied on every in-sync member, at which is_proposal_window_full() holds. An
+  // entry stays in the window for two round trips, a sync and an apply. See journal/proposal-window.md.
+  uint64_t proposal_window_entry_count = 512;
   // A member outside the in-sync set is admitted when it lags by at most this.
   size_t max_admission_lag_bytes = size_t{4} << 20;
   // The log keeps between one and two times this much beyond what its members need.

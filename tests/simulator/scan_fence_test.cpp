@@ -57,6 +57,20 @@ TEST_F(ScanFence, write_burst_on_slow_disks_neither_delays_nor_repeats_a_scan) {
   EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 0);
 }
 
+TEST_F(ScanFence, proposal_window_admits_a_whole_burst_on_slow_disks) {
+  for (const auto& node : cluster->get_node_names()) {
+    get_node(node).set_min_sync_delay(milliseconds(15));
+    get_node(node).set_min_apply_delay(milliseconds(15));
+  }
+  const LogPosition start_position = get_image("a").get_last_position();
+  for (int index = 0; index < 2000; ++index) {
+    ASSERT_FALSE(get_node("a").get_replica()->is_proposal_window_full()) << index;
+    get_node("a").submit_write(std::to_string(index), [](bool is_success) { EXPECT_TRUE(is_success); });
+    cluster->run_for(std::chrono::microseconds(300));
+  }
+  wait_until([&] { return cluster->get_checker().get_acknowledged_position() == start_position + 2000; });
+}
+
 TEST_F(ScanFence, failover_in_a_burst_costs_one_broadcast_delay_and_repeats_no_scan) {
   scan_during_burst("c", milliseconds(50));
   get_node("a").kill_process();
