@@ -14,8 +14,8 @@ using FootprintCache = absl::flat_hash_map<LogEntryPointer, FootprintPointer>;
 
 class FootprintCollector {
  public:
-  // Their embedding and their distances take about as long as a fence.
-  static constexpr size_t kMaxCandidateCount = 256;
+  // Returns the number of candidates whose tests against query_count queries cost about as much as a fence.
+  static size_t compute_candidate_limit(size_t query_count);
 
   FootprintCollector(FootprintCache& cache, SpaceId scanned_space, size_t max_candidate_count)
       : cache_(cache), scanned_space_(scanned_space), free_candidate_count_(max_candidate_count) {}

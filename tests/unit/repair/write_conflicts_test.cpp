@@ -302,6 +302,13 @@ TEST(FootprintCollector, fences_for_a_digest_update_only_in_the_updated_space) {
   EXPECT_EQ(FootprintCollector(cache, SpaceId{2}, 0).add_entries(entries), FenceReason::kGlobalEntry);
 }
 
+TEST(FootprintCollector, permits_fewer_candidates_for_more_queries) {
+  EXPECT_EQ(FootprintCollector::compute_candidate_limit(1), 256);
+  // The 50 passages of a contract, beside the usual batch of a wide cluster.
+  EXPECT_GE(FootprintCollector::compute_candidate_limit(8), 50);
+  EXPECT_LT(FootprintCollector::compute_candidate_limit(64), 10);
+}
+
 TEST(FootprintCollector, adds_all_entries_of_a_shard_or_none) {
   const auto make_entry = [](int put_count) {
     auto entry = std::make_shared<proto::LogEntry>();
