@@ -5,6 +5,11 @@
 namespace driftless {
 namespace {
 
+using Availability = GatewayChooser::Availability;
+
+// While all connections are busy, a hedge would only join the client's own backlog.
+constexpr Duration kBacklogCheckInterval = std::chrono::milliseconds(10);
+
 bool is_full_answer(const Result<HttpResponse>& response) {
   if (!response || response->status != 200) {
     return false;
@@ -58,16 +63,27 @@ void RequestSender::send_request(RequestRecord& record, HttpRequest request, Dur
   schedule_hedge_check(exchange);
 }
 
+// Without any request, a gateway would never get a connection.
+Availability RequestSender::get_availability(size_t gateway_index) const {
+  return open_counts_[gateway_index] > 0 && clients_[gateway_index]->needs_handshake()
+             ? Availability::kNeedsHandshake
+             : Availability::kReady;
+}
+
+bool RequestSender::has_ready_alternative(size_t gateway_index) const {
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    if (index != gateway_index && get_availability(index) == Availability::kReady) {
+      return true;
+    }
+  }
+  return false;
+}
+
 size_t RequestSender::start_attempt(const ExchangePointer& exchange, HttpRequest request, bool is_hedge) {
   const TimePoint now = Clock::now();
   const size_t gateway_index = chooser_.start_request(now, [&](size_t index) {
-    if (is_hedge && index == exchange->first.gateway_index) {
-      return GatewayChooser::Availability::kExcluded;
-    }
-    // Without any request, a gateway would never get a connection.
-    return open_counts_[index] > 0 && clients_[index]->needs_handshake()
-               ? GatewayChooser::Availability::kNeedsHandshake
-               : GatewayChooser::Availability::kReady;
+    return is_hedge && index == exchange->first.gateway_index ? Availability::kExcluded
+                                                              : get_availability(index);
   });
   ++open_counts_[gateway_index];
   exchange->get_attempt(is_hedge) = {.gateway_index = gateway_index, .start_time = now, .is_open = true};
@@ -119,7 +135,10 @@ void RequestSender::schedule_hedge_check(const ExchangePointer& exchange) {
     if (!open_exchange || !open_exchange->on_response) {
       return;
     }
-    if (hedge_policy_->try_start_hedge(Clock::now(), open_exchange->search)) {
+    if (!has_ready_alternative(open_exchange->first.gateway_index)) {
+      open_exchange->search.check_time = Clock::now() + kBacklogCheckInterval;
+      schedule_hedge_check(open_exchange);
+    } else if (hedge_policy_->try_start_hedge(Clock::now(), open_exchange->search)) {
       open_exchange->record.is_hedged = true;
       start_attempt(open_exchange, std::move(open_exchange->hedge_request), /*is_hedge=*/true);
     } else {

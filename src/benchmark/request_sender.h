@@ -38,6 +38,8 @@ class RequestSender {
   struct Exchange;
   using ExchangePointer = std::shared_ptr<Exchange>;
 
+  GatewayChooser::Availability get_availability(size_t gateway_index) const;
+  bool has_ready_alternative(size_t gateway_index) const;
   // Returns the gateway's index.
   size_t start_attempt(const ExchangePointer& exchange, HttpRequest request, bool is_hedge);
   void finish_attempt(Exchange& exchange, bool is_hedge, Result<HttpResponse> response);

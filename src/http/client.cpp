@@ -27,6 +27,8 @@ using ResponseCallback = Callback<void(Result<HttpResponse>)>;
 // more handshakes. The requests beyond this count wait for whichever comes first: an idle connection or a
 // turn.
 constexpr size_t kMaxHandshakeCount = 4;
+// A handshake can block the loop for 3 ms, in which many open connections would serve a backlog sooner.
+constexpr size_t kMaxPreopenedHandshakeCount = 1;
 
 struct PendingRequest {
   HttpRequest request;
@@ -47,6 +49,7 @@ struct ConnectionPool {
   std::vector<std::weak_ptr<HttpConnection>> idle_connections;  // Most recently used last.
   std::deque<PendingRequest> pending_requests;
   size_t connecting_count = 0;
+  size_t max_handshake_count = kMaxHandshakeCount;
   Duration max_idle_time = kMaxIdleTime;
   std::optional<HttpRequest> opening_request;  // For each spare connection. Set by open_connections().
   std::atomic<bool> is_shut_down = false;
@@ -212,7 +215,7 @@ void open_spare_connection(const std::shared_ptr<ConnectionPool>& pool) {
 void start_pending_requests(const std::shared_ptr<ConnectionPool>& pool) {
   while (!pool->pending_requests.empty() && !pool->is_shut_down) {
     auto connection = take_idle_connection(*pool);
-    if (!connection && pool->tls && pool->connecting_count >= kMaxHandshakeCount) {
+    if (!connection && pool->tls && pool->connecting_count >= pool->max_handshake_count) {
       return;
     }
     PendingRequest pending = std::move(pool->pending_requests.front());
@@ -276,6 +279,7 @@ void HttpClient::open_connections(const HttpRequest& request, size_t connection_
   const auto unanswered = std::make_shared<std::latch>(static_cast<ptrdiff_t>(connection_count));
   pool_->loop.post([pool = pool_, request, connection_count, deadline = Clock::now() + timeout, unanswered] {
     pool->max_idle_time = kMaxPreopenedIdleTime;
+    pool->max_handshake_count = kMaxPreopenedHandshakeCount;
     pool->opening_request = request;
     for (size_t index = 0; index < connection_count; ++index) {
       std::make_shared<HttpConnection>(pool)->start_request(
