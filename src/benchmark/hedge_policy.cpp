@@ -10,7 +10,7 @@ namespace {
 
 constexpr double kMaxHedgedShare = 0.05;
 constexpr double kMaxAvailableHedgeCount = 100;
-constexpr double kLostHedgeShare = 0.005;
+constexpr double kLostHedgeShare = 0.01;
 // A lost hedge multiplies its threshold by this.
 constexpr double kThresholdGrowthFactor = 1.05;
 // One stall can cause many lost hedges, which together multiply the threshold by at most this.

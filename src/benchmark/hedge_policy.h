@@ -11,7 +11,7 @@
 namespace driftless {
 
 // A search is hedged when its gateway's silence or its own age exceeds a threshold. Each threshold adapts so
-// that 0.5% of the searches get a hedge from it that loses. At most 5% are hedged. Thread-safe.
+// that 1% of the searches get a hedge from it that loses. At most 5% are hedged. Thread-safe.
 class HedgePolicy {
  public:
   enum class Trigger : uint8_t { kSilence, kAge };

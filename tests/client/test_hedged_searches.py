@@ -141,5 +141,5 @@ def test_hedges_stay_within_their_budget_and_end_with_a_refusal():
 def test_thresholds_adapt_to_searches_that_are_slow_everywhere():
     policy = HedgePolicy()
     hedges = [run_search(policy, 0.3, 0.3) for _ in range(12_000)]
-    assert sum(hedges[2000:]) <= 110
+    assert sum(hedges[2000:]) <= 220
     assert run_search(policy, 1, 0.3)

@@ -54,7 +54,7 @@ TEST_F(HedgePolicyTest, stays_within_its_budget_and_stops_after_a_refusal) {
 
 TEST_F(HedgePolicyTest, adapts_to_searches_that_are_slow_on_every_gateway) {
   count_hedges(2000, 300ms, 300ms);
-  EXPECT_LE(count_hedges(10'000, 300ms, 300ms), 110);
+  EXPECT_LE(count_hedges(10'000, 300ms, 300ms), 220);
   EXPECT_TRUE(run_search(1s, 300ms));
 }
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 MAX_HEDGED_SHARE = 0.05
 INITIAL_AVAILABLE_HEDGE_COUNT = 10.0
 MAX_AVAILABLE_HEDGE_COUNT = 100.0
-LOST_HEDGE_SHARE = 0.005
+LOST_HEDGE_SHARE = 0.01
 # A lost hedge multiplies its threshold by this.
 THRESHOLD_GROWTH_FACTOR = 1.05
 THRESHOLD_DECAY_FACTOR: float = THRESHOLD_GROWTH_FACTOR**-LOST_HEDGE_SHARE
@@ -35,7 +35,7 @@ class SearchState:
 class HedgePolicy:
     """A search is hedged when its gateway's silence or its own age exceeds a threshold.
 
-    Each threshold adapts so that 0.5% of the searches get a hedge from it that loses. At most 5% are hedged.
+    Each threshold adapts so that 1% of the searches get a hedge from it that loses. At most 5% are hedged.
     There is no lock, which fork could copy while held. An update that a race loses changes only one step.
     """
 
