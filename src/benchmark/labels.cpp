@@ -45,7 +45,9 @@ std::string format_condition(const LabelCondition& condition) {
   std::vector<std::string> values(condition.values.size());
   std::ranges::transform(condition.values, values.begin(), std::bind_front(format_value, condition.field));
   if (condition.comparison == LabelCondition::Operator::kRange) {
-    return fmt::format(R"({{"gte":{},"lte":{}}})", values[0], values[1]);
+    // The field is undeclared, so without a decimal point an amount such as 21912 could be a month.
+    const std::string_view suffix = condition.field == LabelField::kAmount ? ".0" : "";
+    return fmt::format(R"({{"gte":{0}{2},"lte":{1}{2}}})", values[0], values[1], suffix);
   }
   if (condition.comparison == LabelCondition::Operator::kNoneOf) {
     return fmt::format(R"({{"none_of":[{}]}})", fmt::join(values, ","));
