@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "index/cells/kernels/cell_kernels.h"
 #include "index/cells/layout/cell_layout.h"
 #include "index/scan_engine.h"
 #include "unit/index/cell_corpus.h"
@@ -160,7 +161,7 @@ TEST(FilterIndexTest, a_mask_has_all_accepted_rows_and_few_others) {
     for (size_t block = 0; const Partition& partition : layout.partitions) {
       BlockMask mask{};
       mask.reset_tiles(partition.tile_count);
-      layout.filter_index.apply_condition(condition, block++, mask);
+      kPortableCellKernels.restrict_mask(layout.filter_index.locate_condition(condition, block++), mask);
       layout.visit_rows(partition, segments, [&](LayoutEntry row) {
         const Slot slot = layout.locate_row(row).slot;
         const bool is_kept = (mask.get_lanes(slot / kTileRowCount) >> slot % kTileRowCount & 1) != 0;
@@ -195,12 +196,12 @@ TEST(FilterIndexTest, a_narrow_filter_on_documents_reads_only_their_rows) {
       rows.erase(std::to_string(row));
     }
     rows.index.publish();
-    // The first two are scored directly, and the slots of the third become the masks of the kernels.
+    // The first two are scored directly, and the third leaves too many rows for that.
     for (const auto& [filter, is_direct] :
          {std::pair(R"({"a":{"gte":169,"lte":172}})", true),
           std::pair(R"({"a":{"gte":2000.0},"b":3,"c":{"none_of":[0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15]}})",
                     true),
-          std::pair(R"({"b":3,"c":5})", false)}) {
+          std::pair(R"({"b":3,"c":{"lt":3}})", false)}) {
       ScanEngine engine({});
       for (int count = 0; count < 20; ++count) {
         rows.check_filter(engine, filter);
@@ -259,6 +260,36 @@ TEST(FilterIndexTest, a_direct_scan_of_many_layouts_is_exact_and_skips_rows) {
   }
 }
 
+// Every word has both terms, and few tiles do. Without the tiles' terms, all accepted rows would be read.
+TEST(FilterIndexTest, a_direct_scan_skips_the_rows_of_tiles_without_the_terms) {
+  constexpr size_t kAcceptedRowCount = 96;
+  FilteredIndex rows(CellDistribution::kClustered);
+  for (int row = 0; row < 12'000; ++row) {
+    CellPassage passage;
+    ASSERT_TRUE(decode_cell_passage(rows.corpus.generate_passage(),
+                                    *rows.corpus.get_scorer()->find_cell_axes(), passage));
+    passage.terms.clear();
+    if (row % 400 == 0 || row < 3) {
+      passage.terms = {1, 2};
+    }
+    rows.put(std::to_string(row), encode_cell_passage(passage, 16), fmt::format(R"({{"a":{}}})", row / 12));
+  }
+  rows.finish_maintenance();
+  for (const InstructionSet instruction_set : get_supported_instruction_sets()) {
+    CellQuery cell_query = decode_cell_query(rows.corpus.generate_query()).value();
+    cell_query.terms = {{1, 120}, {2, 120}};
+    IndexQuery query{
+        .vector = encode_cell_query(cell_query), .k = 3, .filter = make_filter(R"({"a":{"lt":8}})")};
+    const IndexHits expected = search_reference(rows.reference, query, rows.corpus.get_scorer());
+    query.max_distance = expected.back().distance;
+    ScanEngine engine({.instruction_set = instruction_set});
+    EXPECT_EQ(engine.search({rows.index.get_snapshot()}, {query}).value().front(), expected);
+    engine.stop();
+    EXPECT_EQ(engine.get_statistics().stage_pair_counts[0], 0);
+    EXPECT_LT(engine.get_statistics().stage_pair_counts[3], kAcceptedRowCount / 2);
+  }
+}
+
 TEST(FilterIndexTest, a_direct_scan_fails_on_a_damaged_partition_until_its_repair) {
   FilteredIndex rows(CellDistribution::kClustered);
   put_documents(rows, 1000);
@@ -298,7 +329,8 @@ TEST(FilterIndexTest, runs_span_several_blocks) {
   const FilterIndex& filter_index = get_cell_layout(snapshot->get_layouts().at(0).layout).filter_index;
   const Filter filter = parse_filter_text(R"({"a":600})").value();
   const IndexedCondition condition = filter_index.look_up_condition(filter.conditions.at(0)).value();
-  const std::vector<RowRun> runs = filter_index.select_runs(std::array{&condition}, 10'000).value();
+  const std::vector<RowRun> runs =
+      filter_index.select_runs(std::array{&condition}, 10'000, kPortableCellKernels).value();
   std::set<size_t> run_indexes;
   for (const RowRun run : runs) {
     EXPECT_EQ(run.row_count, 8);
@@ -308,7 +340,7 @@ TEST(FilterIndexTest, runs_span_several_blocks) {
   for (size_t run = 600; run < kRunCount; run += 1000) {
     EXPECT_TRUE(run_indexes.contains(run)) << run;
   }
-  EXPECT_FALSE(filter_index.select_runs(std::array{&condition}, 100));
+  EXPECT_FALSE(filter_index.select_runs(std::array{&condition}, 100, kPortableCellKernels));
 }
 
 TEST(FilterIndexTest, duplicate_lists_span_several_blocks) {

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "index/attributes/packed_array.h"
+#include "index/cells/kernels/cell_kernels.h"
 #include "index/multiversioned.h"
 #include "index/prefetch.h"
 
@@ -34,62 +35,6 @@ namespace {
 
 using TileSet = std::array<uint64_t, kMaxPartitionWordCount>;
 
-[[DRIFTLESS_MULTIVERSIONED]] void insert_positions(std::span<const Slot> positions, LaneMask* lanes) {
-#pragma GCC unroll 4
-  for (const size_t position : positions) {
-    lanes[position / kTileRowCount] |= LaneMask{1} << position % kTileRowCount;
-  }
-}
-
-// The cache lines of a bitmap that have one of some tiles.
-class TileLines {
- public:
-  explicit TileLines(const TileSet& tiles) {
-    size_t count = 0;
-    for (size_t word = 0; word < tiles.size(); ++word) {
-      if (tiles[word] == 0) {
-        continue;
-      }
-      for (size_t line = 0; line < kWordTileCount / kLineTileCount; ++line) {
-        first_tiles_[count] = word * kWordTileCount + line * kLineTileCount;
-        count += static_cast<uint8_t>(tiles[word] >> line * kLineTileCount) != 0 ? 1 : 0;
-      }
-    }
-    count_ = count;
-  }
-
-  std::span<const uint16_t> get_first_tiles() const { return {first_tiles_.data(), count_}; }
-
- private:
-  std::array<uint16_t, kMaxPartitionTileCount / kLineTileCount + 1> first_tiles_;
-  size_t count_;
-};
-
-void prefetch_bitmap(const TileLines& lines, const LaneMask* bitmap) {
-  for (const size_t first_tile : lines.get_first_tiles()) {
-    prefetch_line(&bitmap[first_tile]);
-  }
-}
-
-[[DRIFTLESS_MULTIVERSIONED]] void insert_bitmap(const TileLines& lines, const LaneMask* __restrict bitmap,
-                                                LaneMask* __restrict lanes) {
-  for (const size_t first_tile : lines.get_first_tiles()) {
-#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
-    for (size_t offset = 0; offset < kLineTileCount; ++offset) {
-      lanes[first_tile + offset] |= bitmap[first_tile + offset];
-    }
-  }
-}
-
-[[DRIFTLESS_MULTIVERSIONED]] void invert_lines(const TileLines& lines, LaneMask* lanes) {
-  for (const size_t first_tile : lines.get_first_tiles()) {
-#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
-    for (size_t offset = 0; offset < kLineTileCount; ++offset) {
-      lanes[first_tile + offset] = ~lanes[first_tile + offset];
-    }
-  }
-}
-
 constexpr auto kSingleBits = [] {
   std::array<uint64_t, kWordTileCount> words{};
   for (size_t bit = 0; bit < words.size(); ++bit) {
@@ -97,24 +42,6 @@ constexpr auto kSingleBits = [] {
   }
   return words;
 }();
-
-// The loop over a word's tiles has no branch, and is vectorized.
-[[DRIFTLESS_MULTIVERSIONED]] void intersect_mask(const LaneMask* __restrict lanes, BlockMask& mask) {
-  const LaneMask initial_lanes = mask.has_lanes ? 0 : ~LaneMask{0};
-  for (size_t word = 0; word < mask.tiles.size(); ++word) {
-    if (mask.tiles[word] == 0) {
-      continue;
-    }
-    uint64_t tiles = 0;
-    for (size_t bit = 0; bit < kWordTileCount; ++bit) {
-      const size_t tile = word * kWordTileCount + bit;
-      mask.lanes[tile] = (mask.lanes[tile] | initial_lanes) & lanes[tile];
-      tiles |= kSingleBits[bit] & -uint64_t{mask.lanes[tile] != 0};
-    }
-    mask.tiles[word] &= tiles;
-  }
-  mask.has_lanes = true;
-}
 
 [[DRIFTLESS_MULTIVERSIONED]] size_t count_set_tiles(const TileSet& tiles) {
   size_t count = 0;
@@ -152,36 +79,6 @@ size_t BlockMask::count_tiles() const {
     words |= kSingleBits[word] & -uint64_t{tiles[word] != 0};
   }
   return words;
-}
-
-void BlockMask::retain_positions(std::span<const std::span<const Slot>> lists) {
-  // Up to here, visiting the positions twice is faster than visiting all tiles.
-  constexpr size_t kMaxSparsePositionCount = 200;
-  size_t position_count = 0;
-  for (const std::span<const Slot> positions : lists) {
-    position_count += positions.size();
-  }
-  if (position_count > kMaxSparsePositionCount) {
-    alignas(64) std::array<LaneMask, kMaxPartitionTileCount> listed_lanes{};
-    for (const std::span<const Slot> positions : lists) {
-      insert_positions(positions, listed_lanes.data());
-    }
-    intersect_mask(listed_lanes.data(), *this);
-    return;
-  }
-  TileSet listed_tiles{};
-  for (const std::span<const Slot> positions : lists) {
-    for (const size_t position : positions) {
-      const size_t tile = position / kTileRowCount;
-      listed_tiles[tile / kWordTileCount] |= uint64_t{1} << tile % kWordTileCount;
-      lanes[tile] = 0;
-    }
-  }
-  for (const std::span<const Slot> positions : lists) {
-    insert_positions(positions, lanes.data());
-  }
-  std::ranges::transform(tiles, listed_tiles, tiles.begin(), std::bit_and());
-  has_lanes = true;
 }
 
 void FilterIndex::prefetch_lookups(std::span<const FilterIndex* const> indexes, const Condition& condition) {
@@ -236,7 +133,7 @@ uint32_t FilterIndex::find_list_offset(uint32_t bin, size_t block) const {
 }
 
 void FilterIndex::prefetch_condition(const IndexedCondition& condition, size_t block) const {
-  // The processor detects a longer stream by itself.
+  // The kernel prefetches the rest of a longer list.
   constexpr size_t kMaxPrefetchedPositionCount = 256;
   const Block& arrays = blocks_[block];
   for (const OrdinalRange range : condition.bins.ranges) {
@@ -244,51 +141,49 @@ void FilterIndex::prefetch_condition(const IndexedCondition& condition, size_t b
     const uint32_t last_group = range.end / kGroupBinCount;
     const uint32_t begin = group_offsets_[get_group_index(first_group, block)];
     const uint32_t end = group_offsets_[get_group_index(last_group + 1, block)];
-    prefetch_address(&arrays.list_lengths[(begin + first_group * kGroupBinCount) / 64]);
-    prefetch_address(&arrays.list_lengths[(end + range.end) / 64]);
+    prefetch_line(&arrays.list_lengths[(begin + first_group * kGroupBinCount) / 64]);
+    prefetch_line(&arrays.list_lengths[(end + range.end) / 64]);
     prefetch_bytes(arrays.positions + begin,
                    sizeof(Slot) * std::min<size_t>(kMaxPrefetchedPositionCount, end - begin));
   }
 }
 
-void FilterIndex::apply_condition(const IndexedCondition& condition, size_t block, BlockMask& mask) const {
+void FilterIndex::prefetch_bitmaps(const IndexedCondition& condition, size_t block,
+                                   const BlockMask& mask) const {
+  const auto prefetch_bitmap = [&](size_t index) {
+    const LaneMask* const bitmap = blocks_[block].get_bitmap(index);
+    for (size_t word = 0; word < mask.tiles.size(); ++word) {
+      uint64_t tiles = mask.tiles[word];
+      tiles |= tiles >> 1;
+      tiles |= tiles >> 2;
+      static_assert(kLineTileCount == 8);
+      visit_bits((tiles | tiles >> 4) & 0x0101'0101'0101'0101,
+                 [&](size_t tile) { prefetch_line(&bitmap[word * kWordTileCount + tile]); });
+    }
+  };
+  std::ranges::for_each(condition.bitmaps, prefetch_bitmap);
+  if (condition.bins.is_negated) {
+    prefetch_bitmap(bitmap_bins_.size());
+  }
+}
+
+BlockCondition FilterIndex::locate_condition(const IndexedCondition& condition, size_t block) const {
   const Block& arrays = blocks_[block];
-  absl::InlinedVector<std::span<const Slot>, 16> lists;
+  BlockCondition located;
   for (const OrdinalRange range : condition.bins.ranges) {
-    lists.emplace_back(arrays.positions + find_list_offset(range.begin, block),
-                       arrays.positions + find_list_offset(range.end, block));
-  }
-  if (!mask.has_lanes && condition.bitmaps.empty() && !condition.bins.is_negated) {
-    mask.retain_positions(lists);
-    return;
-  }
-  const bool reads_bitmaps = !condition.bitmaps.empty() || condition.bins.is_negated;
-  const TileLines lines(reads_bitmaps ? mask.tiles : TileSet());
-  const LaneMask* const duplicate_bitmap = arrays.get_bitmap(bitmap_bins_.size());
-  for (const uint32_t bitmap : condition.bitmaps) {
-    prefetch_bitmap(lines, arrays.get_bitmap(bitmap));
-  }
-  if (condition.bins.is_negated) {
-    prefetch_bitmap(lines, duplicate_bitmap);
-  }
-  alignas(64) std::array<LaneMask, kMaxPartitionTileCount> lanes;
-  std::fill_n(lanes.data(), (arrays.tile_count + kWordTileCount - 1) / kWordTileCount * kWordTileCount, 0);
-  for (const std::span<const Slot> positions : lists) {
-    insert_positions(positions, lanes.data());
+    located.lists.emplace_back(arrays.positions + find_list_offset(range.begin, block),
+                               arrays.positions + find_list_offset(range.end, block));
   }
   for (const uint32_t bitmap : condition.bitmaps) {
-    insert_bitmap(lines, arrays.get_bitmap(bitmap), lanes.data());
+    located.bitmaps.push_back(arrays.get_bitmap(bitmap));
   }
-  if (condition.bins.is_negated) {
-    invert_lines(lines, lanes.data());
-    // A duplicate list may have other rows.
-    insert_bitmap(lines, duplicate_bitmap, lanes.data());
-  }
-  intersect_mask(lanes.data(), mask);
+  located.duplicate_bitmap = condition.bins.is_negated ? arrays.get_bitmap(bitmap_bins_.size()) : nullptr;
+  return located;
 }
 
 std::optional<std::vector<RowRun>> FilterIndex::select_runs(
-    std::span<const IndexedCondition* const> conditions, size_t max_row_count) const {
+    std::span<const IndexedCondition* const> conditions, size_t max_row_count,
+    const CellKernels& kernels) const {
   for (size_t block = first_run_block_; block < blocks_.size(); ++block) {
     for (const IndexedCondition* condition : conditions) {
       prefetch_condition(*condition, block);
@@ -299,7 +194,7 @@ std::optional<std::vector<RowRun>> FilterIndex::select_runs(
   for (size_t block = first_run_block_; block < blocks_.size(); ++block) {
     mask.reset_tiles(blocks_[block].tile_count);
     for (size_t index = 0; index < conditions.size() && mask.count_tiles() > 0; ++index) {
-      apply_condition(*conditions[index], block, mask);
+      kernels.restrict_mask(locate_condition(*conditions[index], block), mask);
     }
     for (size_t word = 0; word < mask.tiles.size(); ++word) {
       visit_bits(mask.tiles[word], [&](size_t word_tile) {

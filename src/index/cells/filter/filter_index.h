@@ -19,6 +19,8 @@
 
 namespace driftless {
 
+struct CellKernels;
+
 // A cache line of a bitmap has this many tiles.
 inline constexpr size_t kLineTileCount = 8;
 
@@ -64,13 +66,19 @@ struct BlockMask {
       tiles[candidate.tile / kWordTileCount] |= uint64_t{1} << candidate.tile % kWordTileCount;
     }
   }
-  // Keeps only the positions in the lists. Requires !has_lanes.
-  void retain_positions(std::span<const std::span<const Slot>> lists);
 
   std::array<uint64_t, kMaxPartitionWordCount> tiles;
   bool has_lanes;        // Otherwise, all positions of the tiles remain.
   size_t applied_count;  // Of the search's conditions.
   alignas(64) std::array<LaneMask, kMaxPartitionTileCount> lanes;  // Valid only for the tiles.
+};
+
+// The positions of one block that a condition keeps: those in a list or a bitmap, or all others.
+struct BlockCondition {
+  absl::InlinedVector<std::span<const Slot>, 8> lists;
+  absl::InlinedVector<const LaneMask*, 2> bitmaps;  // By tile, and padded to whole cache lines.
+  // Set only if the condition is negated. The slots of duplicate lists stay, since those may have other rows.
+  const LaneMask* duplicate_bitmap = nullptr;
 };
 
 // Immutable once built, except for is_damaged().
@@ -82,16 +90,17 @@ class FilterIndex {
   static void prefetch_lookups(std::span<const FilterIndex* const> indexes, const Condition& condition);
   // Returns nothing if the index has no postings for the condition's field.
   std::optional<IndexedCondition> look_up_condition(const Condition& condition) const;
-  // Starts to load what apply_condition() reads first.
+  // Starts to load what locate_condition() reads, and the beginning of its lists.
   void prefetch_condition(const IndexedCondition& condition, size_t block) const;
-  // Removes positions that the condition rejects.
-  void apply_condition(const IndexedCondition& condition, size_t block, BlockMask& mask) const;
+  // Starts to load the condition's bitmaps for the tiles of mask.
+  void prefetch_bitmaps(const IndexedCondition& condition, size_t block, const BlockMask& mask) const;
+  BlockCondition locate_condition(const IndexedCondition& condition, size_t block) const;
 
   bool has_runs() const { return !runs_.empty(); }
   // Returns the runs that no condition rejects, or nothing if they have more than max_row_count rows.
   // Requires has_runs().
   std::optional<std::vector<RowRun>> select_runs(std::span<const IndexedCondition* const> conditions,
-                                                 size_t max_row_count) const;
+                                                 size_t max_row_count, const CellKernels& kernels) const;
 
   double get_run_share() const { return static_cast<double>(runs_.size()) / static_cast<double>(row_count_); }
 

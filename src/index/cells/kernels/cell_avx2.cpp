@@ -81,6 +81,52 @@ constexpr size_t kWidth = 8;
   return Bytes(_mm256_shuffle_epi8(__m256i(values), __m256i(Ints{0, 1, 2, 3, 0, 1, 2, 3} * kStep)));
 }
 
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint32_t find_nonzero_masks(LaneMasks masks) {
+  return _mm256_movemask_pd(__m256d(masks == 0)) ^ 0xF;
+}
+
+// A shuffle looks up 16 bytes, and returns zero for a negative index. So each table holds its difference from
+// the one before, and the shuffles up to a byte's own table add up to that byte.
+class TileLookup {
+ public:
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] explicit TileLookup(const uint64_t* tiles) {
+    Bytes previous{};
+    for (size_t index = 0; index < tables_.size(); ++index) {
+      const auto table = Bytes(_mm256_broadcastsi128_si256(load<__m128i>(tiles, index)));
+      tables_[index] = table ^ previous;
+      previous = table;
+    }
+  }
+
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] uint64_t test_slots(const Slot* slots) const {
+    constexpr size_t kHalfSlotCount = 32;
+    return test_half(slots) | test_half(slots + kHalfSlotCount) << kHalfSlotCount;
+  }
+
+ private:
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] uint64_t test_half(const Slot* slots) const {
+    using Slots [[gnu::vector_size(sizeof(Bytes))]] = Slot;
+    const Slots first_tiles = load<Slots>(slots, 0) / kTileRowCount;
+    const Slots last_tiles = load<Slots>(slots, 1) / kTileRowCount;
+    auto indexes = Bytes(_mm256_packus_epi16(__m256i(first_tiles / 8), __m256i(last_tiles / 8)));
+    const auto bits =
+        Bytes(_mm256_shuffle_epi8(_mm256_set1_epi64x(static_cast<int64_t>(0x8040201008040201)),
+                                  _mm256_packus_epi16(__m256i(first_tiles % 8), __m256i(last_tiles % 8))));
+    Bytes bytes{};
+#pragma GCC unroll 8
+    for (const Bytes table : tables_) {
+      bytes ^= Bytes(_mm256_shuffle_epi8(__m256i(table), __m256i(indexes)));
+      indexes -= sizeof(__m128i);
+      asm("" : "+x"(indexes));  // Otherwise GCC keeps a constant for each table, and spills the tables.
+    }
+    // Packing has interleaved the halves of its operands.
+    return static_cast<uint32_t>(
+        _mm256_movemask_epi8(_mm256_permute4x64_epi64(__m256i((bytes & bits) == bits), 0xD8)));
+  }
+
+  std::array<Bytes, kMaxPartitionTileCount / 8 / sizeof(__m128i)> tables_;
+};
+
 #include "index/cells/kernels/stages.inc"
 
 }  // namespace

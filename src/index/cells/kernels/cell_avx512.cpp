@@ -77,6 +77,34 @@ constexpr int32_t kProductBias = 128;
   return Bytes(_mm512_shuffle_epi8(__m512i(values), _mm512_set4_epi32(3 * kStep, 2 * kStep, kStep, 0)));
 }
 
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint32_t find_nonzero_masks(LaneMasks masks) {
+  return _mm512_test_epi64_mask(__m512i(masks), __m512i(masks));
+}
+
+// Two registers hold the bits of all tiles, 16 in each element.
+class TileLookup {
+ public:
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] explicit TileLookup(const uint64_t* tiles)
+      : first_tiles_(load<__m512i>(tiles, 0)), last_tiles_(load<__m512i>(tiles, 1)) {}
+
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] uint64_t test_slots(const Slot* slots) const {
+    return test_half(load<Slots>(slots, 0)) | test_half(load<Slots>(slots, 1))
+                                                  << sizeof(Slots) / sizeof(Slot);
+  }
+
+ private:
+  using Slots [[gnu::vector_size(sizeof(Bytes))]] = Slot;
+
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] uint64_t test_half(Slots slots) const {
+    const Slots tiles = slots / kTileRowCount;
+    return _mm512_test_epi16_mask(_mm512_permutex2var_epi16(first_tiles_, __m512i(tiles / 16), last_tiles_),
+                                  __m512i((Slots{} + 1) << tiles % 16));
+  }
+
+  __m512i first_tiles_;
+  __m512i last_tiles_;
+};
+
 #include "index/cells/kernels/stages.inc"
 
 }  // namespace

@@ -119,11 +119,29 @@ struct RowCandidates {
   int32_t max_dense_score;
 };
 
+// A row of a partition that is scored without the other rows of its tile.
+struct ListedRow {
+  uint32_t index;  // The caller's.
+  Slot slot;
+  uint8_t level;  // Of its word.
+};
+
+// Such a row, with the terms that its tile may have.
+struct WeighedRow {
+  uint32_t index;
+  uint16_t terms;  // A bit for each.
+  uint8_t weight;  // Of those terms.
+  static_assert(kMaxQueryTermCount <= 8 * sizeof(terms));
+};
+
 struct SlotMatch {
   const PartitionScan* scan;
   uint32_t element;
   int32_t score;
 };
+
+// In a mask with up to this many tiles, the positions of other tiles are skipped with vector instructions.
+inline constexpr size_t kMaxSparseMaskTileCount = 384;
 
 // The part of a ScanWorkspace that cell searches use. Most of it is never touched.
 struct CellWorkspace;
@@ -153,6 +171,13 @@ struct CellKernels {
   // Appends the indexes of the levels from min_level to max_level. It reads whole cache lines of them.
   void (*select_levels)(std::span<const uint8_t> levels, uint8_t min_level, uint8_t max_level,
                         std::vector<uint32_t>& indexes);
+  // Runs stage 1 on single rows in the words of scan.word_mask, whose levels include word_weights. Returns
+  // how many it has written to weighed_rows, which has room for all.
+  size_t (*weigh_rows)(const PartitionScan& scan, std::span<const ListedRow> rows,
+                       const uint8_t* word_weights, const ProjectedQuery& query, int32_t min_score,
+                       WeighedRow* weighed_rows);
+  // Removes the positions that the condition rejects.
+  void (*restrict_mask)(const BlockCondition& condition, BlockMask& mask);
   // Runs stages 1 and 2 on up to kMaxBatchSize partitions with up to kMaxWordCount words, and sets the
   // workspace's groups.
   void (*select_tiles)(std::span<const PartitionScan> scans, const ProjectedQuery& query, int32_t min_score,

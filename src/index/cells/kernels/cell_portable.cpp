@@ -80,6 +80,27 @@ QuadInts multiply_quad(const int8_t* stored, const CellCoordinates& query, size_
   return Bytes((UnsignedInts(values) & UINT8_MAX) * kEachByte);
 }
 
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint32_t find_nonzero_masks(LaneMasks masks) {
+  return (masks[0] != 0 ? 1 : 0) | (masks[1] != 0 ? 2 : 0);
+}
+
+class TileLookup {
+ public:
+  explicit TileLookup(const uint64_t* tiles) : tiles_(tiles) {}
+
+  uint64_t test_slots(const Slot* slots) const {
+    uint64_t bits = 0;
+    for (size_t index = 0; index < 64; ++index) {
+      const size_t tile = slots[index] / kTileRowCount;
+      bits |= (tiles_[tile / kWordTileCount] >> tile % kWordTileCount & 1) << index;
+    }
+    return bits;
+  }
+
+ private:
+  const uint64_t* tiles_;
+};
+
 #include "index/cells/kernels/stages.inc"
 
 }  // namespace

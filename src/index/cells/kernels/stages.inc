@@ -111,6 +111,7 @@ constexpr size_t kShortLineCount = kShortAxisCount / kLineAxisCount;
   return lanes;
 }
 
+#include "index/cells/kernels/masks.inc"
 #include "index/cells/kernels/projection.inc"
 #include "index/cells/kernels/row_stages.inc"
 #include "index/cells/kernels/seed_selection.inc"
@@ -119,5 +120,5 @@ constexpr size_t kShortLineCount = kShortAxisCount / kLineAxisCount;
 
 constexpr CellKernels kKernels = {project_code,  add_term_weight, compute_cell_weights, select_ranges,
                                   estimate_ranges, select_words, retain_words, compute_word_levels,
-                                  select_levels, select_tiles, retain_best_tiles, prepare_rows, select_rows,
+                                  select_levels, weigh_rows, restrict_mask, select_tiles, retain_best_tiles, prepare_rows, select_rows,
                                   retain_best_rows, score_rows};

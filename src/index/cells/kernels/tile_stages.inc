@@ -73,6 +73,40 @@ struct PartitionTerms {
   }
 }
 
+[[DRIFTLESS_KERNEL]] size_t weigh_rows(const PartitionScan& scan, std::span<const ListedRow> rows,
+    const uint8_t* word_weights, const ProjectedQuery& query, int32_t min_score, WeighedRow* weighed_rows) {
+  constexpr int kWeightBits = 8;
+  static_assert(kMaxTermWeightSum < 1 << kWeightBits && kMaxQueryTermCount + kWeightBits <= 32);
+  const std::span<const QueryTerm> terms = query.query.terms;
+  std::array<PartitionTiles, kMaxQueryTermCount> buffers;
+  std::array<const uint8_t*, kMaxQueryTermCount> tiles;
+  std::array<uint32_t, kMaxQueryTermCount> summands;  // A term's weight, and its bit above that.
+  for (size_t term = 0; term < std::max(terms.size(), kUnrolledTermCount); ++term) {
+    const bool has_term = term < terms.size();
+    tiles[term] = read_term_tiles(has_term ? scan.lists[term] : PostingList{}, scan.word_mask, buffers[term]);
+    summands[term] = has_term ? 1U << (kWeightBits + term) | terms[term].weight : 0;
+  }
+  size_t count = 0;
+  for (const ListedRow row : rows) {
+    const size_t word = row.slot / kWordSlotCount;
+    const size_t tile = row.slot / kTileRowCount % kWordTileCount;
+    uint32_t sum = 0;
+#pragma GCC unroll 8
+    for (size_t term = 0; term < kUnrolledTermCount; ++term) {
+      sum += summands[term] & -(load_unaligned<uint64_t>(tiles[term], word) >> tile & 1);
+    }
+#pragma GCC unroll 1
+    for (size_t term = kUnrolledTermCount; term < terms.size(); ++term) {
+      sum += summands[term] & -(load_unaligned<uint64_t>(tiles[term], word) >> tile & 1);
+    }
+    const auto weight = static_cast<uint8_t>(sum);
+    weighed_rows[count] = {row.index, static_cast<uint16_t>(sum >> kWeightBits), weight};
+    const int32_t end_score = ((row.level + 1) << kScoreLevelShift) - kTermWeightUnit * (word_weights[word] - weight);
+    count += (end_score > min_score) | (row.level == kMaxScoreLevel) ? 1 : 0;
+  }
+  return count;
+}
+
 [[DRIFTLESS_KERNEL]] CellWeights compute_cell_weights(const ProjectedQuery& query, float max_norm, int32_t min_score) {
   CellWeights weights;
   for (size_t cell = 0; cell < kMaxCellCount; ++cell) {
@@ -142,6 +176,14 @@ struct PartitionTerms {
   return make_bit_range(std::max<size_t>(summary.first_tile, word_tile) - word_tile, summary.end_tile - word_tile);
 }
 
+// Stage 2 loads the cones of a group this many groups before it bounds them, and stage 1 the first ones.
+constexpr size_t kPrefetchedGroupCount = 16;
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_group(const GroupCandidate& group,
+                                                                    const ProjectedQuery& query) {
+  prefetch_cones(group.cones, query.line_counts[group.cell]);
+}
+
 // Stage 1, in one partition. cell_weights is set if that is mixed.
 [[DRIFTLESS_KERNEL, DRIFTLESS_NOINLINE]] void select_groups(const PartitionScan& scan, uint16_t batch_index,
     const ProjectedQuery& query, int32_t min_score, const std::optional<CellWeights>& cell_weights,
@@ -158,7 +200,6 @@ struct PartitionTerms {
   size_t tile_count = 0;
   for (const RangeWords& bound : scan.ranges) {
     const RangeSummary& summary = *bound.range.summary;
-    const size_t first_group = group_count;
     for (uint32_t words = bound.words & scan.word_mask; words != 0; words &= words - 1) {
       const size_t word = std::countr_zero(words);
       const uint64_t tiles = masked_tiles[word] & get_word_tiles(summary, word);
@@ -181,9 +222,9 @@ struct PartitionTerms {
       }
       word_count += group_count > old_count ? 1 : 0;
     }
-    for (const GroupCandidate& group : std::span(&workspace.groups[first_group], group_count - first_group)) {
-      prefetch_cones(group.cones, query.line_counts[group.cell]);
-    }
+  }
+  for (size_t index = workspace.group_count; index < std::min(group_count, kPrefetchedGroupCount); ++index) {
+    prefetch_group(workspace.groups[index], query);
   }
   workspace.weighed_tile_count += tile_count;
   workspace.word_count = word_count;
@@ -195,7 +236,12 @@ struct PartitionTerms {
                                                       CellWorkspace& workspace) {
   size_t count = 0;
   workspace.bounded_group_count = workspace.group_count;
-  for (GroupCandidate group : std::span(workspace.groups.data(), workspace.group_count)) {
+  const size_t group_count = workspace.group_count;
+  for (size_t index = 0; index < group_count; ++index) {
+    if (index + kPrefetchedGroupCount < group_count) {
+      prefetch_group(workspace.groups[index + kPrefetchedGroupCount], query);
+    }
+    GroupCandidate group = workspace.groups[index];
     const WordState& word = workspace.words[group.word_index];
     group.lanes &= bound_cones(group.cones, &word.tile_weights[group.first_tile], word.max_norm, query,
                                group.cell, min_score, workspace.group_scores[count]);

@@ -10,6 +10,8 @@
 //   multiply_add(left, right, addends)       may round once or twice
 //   spread_low_bytes(values)                 copies the lowest byte of each lane to its other three
 //   load_widened(bytes)                      loads one unsigned byte per lane; load_widened_quad() loads four
+//   find_nonzero_masks(masks)                returns one bit per 64-bit lane
+//   TileLookup(tiles).test_slots(slots)      returns a bit for each of 64 slots, which is set if its tile is
 //   compute_square_roots(values), subtract_saturating(left, right), is_zero(bytes)
 
 // GCC 12 can take a loop's stores for accesses through a null pointer, conclude that the function has no
@@ -24,6 +26,7 @@ using Ints [[gnu::vector_size(kWidth * 4)]] = int32_t;
 using UnsignedInts [[gnu::vector_size(kWidth * 4)]] = uint32_t;
 using Floats [[gnu::vector_size(kWidth * 4)]] = float;
 using Bytes [[gnu::vector_size(kWidth * 4)]] = uint8_t;
+using LaneMasks [[gnu::vector_size(kWidth * 4)]] = LaneMask;
 using QuadInts [[gnu::vector_size(kQuadRowCount * 4)]] = int32_t;
 
 // A cache line consists of this many vectors.

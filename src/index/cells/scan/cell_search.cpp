@@ -96,7 +96,7 @@ CellSearch::Phase CellSearch::plan_search(Step& step) {
   candidates_.reserve(kReservedCandidateCount);
   unflushed_scan_.emplace(*this, axes_, *projected_);
   if (filter) {
-    filter_plan_.emplace(*this);
+    filter_plan_.emplace(*this, step.workspace.kernels);
   }
   return Phase::kRanking;
 }
@@ -191,9 +191,6 @@ CellSearch::Phase CellSearch::start_scan(Step& step) {
 void CellSearch::prepare_scans(std::span<PartitionScan> scans, WorkCost& cost) const {
   order_->find_posting_lists(scans);
   cost += kTermLookupCost * scans.size() * projected_->query.terms.size();
-  if (filter_plan_) {
-    filter_plan_->prefetch_partitions(scans);
-  }
 }
 
 void CellSearch::select_seed_rows(Step& step) {

@@ -8,14 +8,14 @@ namespace {
 
 constexpr WorkCost kPartitionCost{30};
 constexpr WorkCost kListedRowCost{2};
-constexpr size_t kRowsPerSelectionCost = 32;
 constexpr WorkCost kLocatedRowCost{30};
 constexpr WorkCost kTermTestCost{30};
 constexpr WorkCost kOfferCost{20};
 
 // Selections of levels and chunks of rows grow, because the limit tightens most in the first ones.
-constexpr size_t kMinSelectedRowCount = 256;
-constexpr size_t kMaxLoadedRowCount = 2048;
+constexpr size_t kMinSelectedRowCount = 128;
+constexpr size_t kSelectionGrowthFactor = 8;
+constexpr size_t kMaxLoadedRowCount = 512;
 constexpr size_t kMinChunkRowCount = 32;
 constexpr size_t kMaxChunkRowCount = 512;
 
@@ -44,43 +44,47 @@ void DirectScan::add_runs(uint32_t layout_index, std::span<const RowRun> runs,
   cost += kListedRowCost * source.get_row_count();
 }
 
-bool DirectScan::select_next_levels(WorkCost& cost) {
+bool DirectScan::select_next_levels() {
   const size_t min_level = get_score_level(get_min_score());
-  if (end_level_ <= min_level) {
+  if (first_level_ <= min_level) {
     return false;
   }
-  const size_t max_level = end_level_ - 1;
-  for (size_t count = 0;
-       end_level_ > min_level && count < std::max(kMinSelectedRowCount, total_selected_count_);) {
-    count += level_counts_[--end_level_];
+  // A given limit hardly tightens, and each selection looks up the posting lists again.
+  const size_t max_count =
+      search_.has_max_distance()
+          ? SIZE_MAX
+          : std::max(kMinSelectedRowCount, kSelectionGrowthFactor * total_selected_count_);
+  end_level_ = first_level_;
+  for (size_t count = 0; first_level_ > min_level && count < max_count;) {
+    count += level_counts_[--first_level_];
   }
-  selected_rows_.clear();
-  source_ends_.clear();
-  next_row_ = 0;
-  for (const RowLevels& source : sources_) {
-    source.select_rows(end_level_, max_level, kernels_, selected_rows_);
-    source_ends_.push_back(selected_rows_.size());
-    cost += WorkCost(source.get_row_count() / kRowsPerSelectionCost);
-  }
-  total_selected_count_ += selected_rows_.size();
+  remaining_source_count_ = sources_.size();
   return true;
 }
 
+void DirectScan::select_next_source(WorkCost& cost) {
+  const RowLevels& source = sources_[sources_.size() - remaining_source_count_--];
+  if (const size_t min_level = std::max<size_t>(first_level_, get_score_level(get_min_score()));
+      min_level < end_level_) {
+    total_selected_count_ +=
+        weigher_.assign_rows(get_cell_layout(search_.layouts[source.get_layout_index()].view->layout), source,
+                             min_level, end_level_ - 1, cost);
+  }
+}
+
 [[DRIFTLESS_MULTIVERSIONED]] void DirectScan::locate_rows(size_t source_index,
-                                                          std::span<const uint32_t> row_indexes,
+                                                          std::span<const WeighedRow> rows,
                                                           int32_t min_score) {
   const RowLevels& source = sources_[source_index];
   const uint32_t layout_index = source.get_layout_index();
   const CellLayout& layout = get_cell_layout(search_.layouts[layout_index].view->layout);
   const uint8_t min_level = get_score_level(min_score);
-  const uint8_t* const weights = word_weights_.get_weights(layout_index, 0);
   const uint32_t* const word_partitions = layout.word_partitions.data();
-  const size_t old_count = candidates_.size();
-  candidates_.resize(old_count + row_indexes.size());
-  coordinates_.resize(old_count + row_indexes.size());
-  Candidate* candidate = &candidates_[old_count];
-  RowCoordinates* coordinates = &coordinates_[old_count];
-  for (const uint32_t row_index : row_indexes) {
+  candidates_.resize(rows.size());
+  coordinates_.resize(rows.size());
+  Candidate* candidate = candidates_.data();
+  RowCoordinates* coordinates = coordinates_.data();
+  for (const auto [row_index, terms, weight] : rows) {
     const uint32_t layout_slot = source.get_slot(row_index);
     const uint32_t partition_index = word_partitions[layout_slot / kWordSlotCount];
     const Partition* const partition = source.find_partition(partition_index);
@@ -93,14 +97,14 @@ bool DirectScan::select_next_levels(WorkCost& cost) {
       const int8_t* const values = partition->locate_coordinates(*range, slot);
       prefetch_line(values);
       *coordinates++ = {values, range};
-      *candidate++ = {
-          partition,
-          kTermWeightUnit * weights[partition_index * kMaxPartitionWordCount + slot / kWordSlotCount],
-          row_index,
-          static_cast<uint16_t>(source_index),
-          static_cast<uint16_t>(layout_index),
-          static_cast<uint16_t>(partition_index),
-          slot};
+      *candidate++ = {partition,
+                      kTermWeightUnit * weight,
+                      row_index,
+                      static_cast<uint16_t>(source_index),
+                      static_cast<uint16_t>(layout_index),
+                      static_cast<uint16_t>(partition_index),
+                      slot,
+                      terms};
     }
   }
   candidates_.resize(candidate - candidates_.data());
@@ -109,19 +113,9 @@ bool DirectScan::select_next_levels(WorkCost& cost) {
 
 [[DRIFTLESS_MULTIVERSIONED]] size_t DirectScan::load_candidates(WorkCost& cost) {
   const int32_t min_score = get_min_score();
-  const size_t end_row = std::min(selected_rows_.size(), next_row_ + kMaxLoadedRowCount);
-  cost += kLocatedRowCost * (end_row - next_row_);
-  candidates_.clear();
-  candidates_.reserve(end_row - next_row_);
-  coordinates_.clear();
-  coordinates_.reserve(end_row - next_row_);
-  for (size_t source_index = 0; next_row_ < end_row; ++source_index) {
-    if (const size_t source_end = std::min(end_row, source_ends_[source_index]); source_end > next_row_) {
-      locate_rows(source_index, std::span(selected_rows_).subspan(next_row_, source_end - next_row_),
-                  min_score);
-      next_row_ = source_end;
-    }
-  }
+  const std::span<const WeighedRow> rows = weigher_.take_rows(kMaxLoadedRowCount, min_score, cost);
+  cost += kLocatedRowCost * rows.size();
+  locate_rows(sources_.size() - remaining_source_count_ - 1, rows, min_score);
   ranking_.resize(candidates_.size());
   size_t count = 0;
   for (uint32_t index = 0; index < candidates_.size(); ++index) {
@@ -149,7 +143,7 @@ bool DirectScan::select_next_levels(WorkCost& cost) {
     chunk_[kept_count] = candidate;
     tests_[list_count].candidate = &chunk_[kept_count];
     kept_count += is_kept;
-    list_count += is_kept & words >> candidate.slot / kWordSlotCount;
+    list_count += is_kept & words >> candidate.slot / kWordSlotCount & candidate.terms >> term;
   }
   chunk_.resize(kept_count);
   const std::span tests(tests_.data(), list_count);
@@ -243,9 +237,11 @@ bool DirectScan::run_step(WorkCost& cost, WorkCost max_cost, ScanStatistics& sta
     } else if (next_candidate_ < ranking_.size()) {
       score_next_chunk(cost);
       statistics.candidate_count += chunk_.size();
-    } else if (next_row_ < selected_rows_.size()) {
+    } else if (weigher_.has_rows()) {
       statistics.stage_pair_counts.back() += load_candidates(cost);
-    } else if (!select_next_levels(cost)) {
+    } else if (remaining_source_count_ > 0) {
+      select_next_source(cost);
+    } else if (!select_next_levels()) {
       return true;
     }
   }

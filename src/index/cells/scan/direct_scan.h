@@ -2,13 +2,13 @@
 //
 // The kernels cost microseconds for each partition, however few of its rows a mask keeps. This takes the rows
 // by the falling bounds of their words, and never reads those whose word cannot reach the limit. It bounds
-// each of the others by the exact product of its coordinates plus the terms of its word. From the best bound
-// on, it then tests those terms, the heaviest first.
+// each of the others by the exact product of its coordinates plus the terms of its word or tile. From the
+// best bound on, it then tests those terms, the heaviest first.
 #pragma once
 
 #include "index/cells/scan/filter_plan.h"
 #include "index/cells/scan/ranked_index.h"
-#include "index/cells/scan/row_levels.h"
+#include "index/cells/scan/row_weigher.h"
 #include "index/scan_engine.h"
 
 namespace driftless {
@@ -18,7 +18,12 @@ class DirectScan {
   // The arguments must outlive it.
   DirectScan(Search& search, const ProjectedQuery& query, const WordWeights& word_weights,
              const CellKernels& kernels, FilterPlan& plan)
-      : search_(search), query_(query), word_weights_(word_weights), kernels_(kernels), plan_(plan) {}
+      : search_(search),
+        query_(query),
+        word_weights_(word_weights),
+        kernels_(kernels),
+        plan_(plan),
+        weigher_(query, word_weights, kernels) {}
 
   // Adds the rows of runs that lie in one of partitions, whose other elements are null. runs must outlive it.
   // Requires that no step has run.
@@ -37,6 +42,7 @@ class DirectScan {
     uint16_t layout_index;
     uint16_t partition_index;
     Slot slot;
+    uint16_t terms;  // See WeighedRow.
   };
   // Where a candidate's coordinates are.
   struct RowCoordinates {
@@ -49,11 +55,13 @@ class DirectScan {
   };
 
   int32_t get_min_score() const { return kZeroScoreDistance - search_.collector.get_max_distance(); }
-  // Sets selected_rows_ to the rows of the next lower levels. Returns false if those cannot reach the limit.
-  bool select_next_levels(WorkCost& cost);
-  // Replaces candidates_ by the next of selected_rows_, and ranks them. Returns how many it has read.
+  // Selects the next lower levels. Returns false if those cannot reach the limit.
+  bool select_next_levels();
+  // Gives weigher_ the rows of the next source in the selected levels.
+  void select_next_source(WorkCost& cost);
+  // Replaces candidates_ by the next rows of weigher_, and ranks them. Returns how many it has read.
   size_t load_candidates(WorkCost& cost);
-  void locate_rows(size_t source_index, std::span<const uint32_t> row_indexes, int32_t min_score);
+  void locate_rows(size_t source_index, std::span<const WeighedRow> rows, int32_t min_score);
   // Removes the rows of chunk_ that are below min_score, and tests the term on the others. Returns the number
   // of posting lists that it has read.
   size_t test_term(size_t term, int32_t min_score);
@@ -70,11 +78,12 @@ class DirectScan {
 
   std::vector<RowLevels> sources_;
   LevelCounts level_counts_{};
-  size_t end_level_ = kMaxScoreLevel + 1;  // The rows from this level on have been selected.
+  // The selected levels. The rows of those from end_level_ on have been read.
+  size_t first_level_ = kMaxScoreLevel + 1;
+  size_t end_level_ = kMaxScoreLevel + 1;
+  size_t remaining_source_count_ = 0;  // Those after the one of weigher_.
   size_t total_selected_count_ = 0;
-  std::vector<uint32_t> selected_rows_;  // Ordered by source. The first next_row_ have been loaded.
-  std::vector<size_t> source_ends_;      // In selected_rows_.
-  size_t next_row_ = 0;
+  RowWeigher weigher_;
 
   std::vector<Candidate> candidates_;
   std::vector<RowCoordinates> coordinates_;  // Of those.

@@ -9,21 +9,21 @@ namespace {
 constexpr double kConditionNs = 80;
 constexpr double kRangeNs = 40;
 constexpr double kListedPositionNs = 0.5;
-constexpr double kMaskTileNs = 0.2;
-constexpr double kBitmapLineNs = 6;
+constexpr double kSkippedPositionNs = 0.2;  // In a sparse mask, plus the next for each in its tiles.
+constexpr double kMaskedPositionNs = 0.8;
+constexpr double kMaskLineNs = 1.6;
+constexpr double kBitmapLineNs = 3.5;
 
 // What a search saves by removing candidates. Before stage 1, these are means over all tiles or cell ranges
 // of a partition: for bounding their groups, and for listing the tiles that pass.
 constexpr double kUnboundedTileNs = 2;
 constexpr double kRangeGroupNs = 15;
 constexpr double kListedTileNs = 2;
-// A condition that saves this much more is probably applied after stage 2, and so is prefetched too.
-constexpr double kPrefetchTileNs = 4;
 constexpr double kSeedTileRowsNs = 120;
 // After stage 2, for a tile and for its rows; after stage 3, for a row; and after stage 4.
-constexpr double kSelectedTileNs = 50;
-constexpr double kSelectedTileRowsNs = 30;
-constexpr double kSelectedRowNs = 60;
+constexpr double kSelectedTileNs = 60;
+constexpr double kSelectedTileRowsNs = 50;
+constexpr double kSelectedRowNs = 150;
 constexpr double kTestedRowNs = 700;
 
 // Of one interval in one layout.
@@ -35,17 +35,16 @@ constexpr size_t kPrefetchedLayoutCount = 16;
 constexpr size_t kMaxPlannedConditionCount = 8;
 // For finding the slot of a row in the bitmaps.
 constexpr double kLocatedRowNs = 8;
-// A DirectScan is faster than the kernels up to this share of a layout's rows, plus kMinDirectRowCount, and
-// for a conjunction up to the second. Up to the third share, the slots of a conjunction's runs make masks
-// faster than its conditions do. journal/filters-by-document.md and node-processor-time.md have the
-// measurements.
-constexpr double kMaxDirectShare = 0.0005;
-constexpr double kMaxDirectConjunctionShare = 0.001;
-constexpr double kMaxSlotFilterShare = 0.003;
+// A DirectScan is faster than the kernels up to this share of a layout's rows, plus kMinDirectRowCount. The
+// share grows with the time that all conditions take in one full block, up to the last.
+// journal/conjunctions.md has the measurements.
+constexpr double kBaseDirectShare = 0.0004;
+constexpr double kDirectSharePerMaskNs = 5e-7;
+constexpr double kMaxDirectShare = 0.0018;
 constexpr double kMinDirectRowCount = 100;
-// A filter counts as a conjunction if its first condition keeps this many times the rows that all keep. Its
-// masks then read far more positions than they keep.
-constexpr double kMinConjunctionRatio = 4;
+// The estimate takes the conditions for independent. Once the runs are known, this many times as many rows
+// are still scanned directly.
+constexpr double kMaxDirectExcess = 1.5;
 
 WorkCost round_cost(double nanoseconds) {
   return WorkCost(std::llround(nanoseconds));
@@ -57,13 +56,26 @@ double estimate_condition_ns(const IndexedCondition& condition, size_t block_til
   const size_t bitmap_count = condition.bitmaps.size() + (condition.bins.is_negated ? 1 : 0);
   const double position_count = condition.listed_count_per_tile * block_tiles;
   return kConditionNs + kRangeNs * static_cast<double>(condition.bins.ranges.size()) +
-         kListedPositionNs * position_count + kMaskTileNs * block_tiles +
-         kBitmapLineNs * static_cast<double>(bitmap_count) * std::min(tiles, block_tiles / kLineTileCount);
+         std::min(kListedPositionNs, kSkippedPositionNs + kMaskedPositionNs * tiles / block_tiles) *
+             position_count +
+         (kMaskLineNs + kBitmapLineNs * static_cast<double>(bitmap_count)) *
+             std::min(tiles, block_tiles / kLineTileCount);
 }
 
 size_t count_scanned_tiles(const PartitionScan& scan) {
   return std::min<size_t>(scan.partition->tile_count, kWordTileCount * std::popcount(scan.word_mask));
 }
+
+// A partition to whose mask further conditions will be applied, and its candidates.
+template <typename Candidate>
+struct PendingBlock {
+  const PartitionScan* scan;
+  BlockMask* mask;
+  std::span<Candidate> candidates;
+  size_t condition_count;
+};
+template <typename Candidate>
+using PendingBlocks = absl::InlinedVector<PendingBlock<Candidate>, CellWorkspace::kMaxBatchSize>;
 
 // Calls visit with each sequence of elements that have one key.
 template <typename Element, typename GetKey, typename Visitor>
@@ -79,7 +91,7 @@ void visit_groups(std::span<Element> elements, const GetKey& get_key, const Visi
 
 }  // namespace
 
-FilterPlan::FilterPlan(Search& search) : search_(search) {
+FilterPlan::FilterPlan(Search& search, const CellKernels& kernels) : search_(search), kernels_(kernels) {
   layouts_.reserve(search.layouts.size());
   for (const SearchLayout& layout : search.layouts) {
     layouts_.push_back({&get_cell_layout(layout.view->layout).filter_index});
@@ -193,13 +205,14 @@ void FilterPlan::select_runs(WorkCost& cost) {
     }
     const CellLayout& layout = get_cell_layout(search_.layouts[index].view->layout);
     const auto row_count = static_cast<double>(layout.row_count);
-    const bool is_conjunction =
-        plan.conditions.front().kept_row_share > kMinConjunctionRatio * plan.conditions.back().kept_row_share;
+    double mask_ns = 0;
+    for (const PlannedCondition& planned : plan.conditions) {
+      mask_ns += estimate_condition_ns(planned.condition, kMaxPartitionTileCount, kMaxPartitionTileCount);
+    }
     const double max_direct_count =
-        (is_conjunction ? kMaxDirectConjunctionShare : kMaxDirectShare) * row_count + kMinDirectRowCount;
-    const double max_listed_count =
-        std::max(max_direct_count, is_conjunction ? kMaxSlotFilterShare * row_count : 0);
-    if (plan.conditions.back().kept_row_share * row_count > max_listed_count) {
+        std::min(kMaxDirectShare, kBaseDirectShare + kDirectSharePerMaskNs * mask_ns) * row_count +
+        kMinDirectRowCount;
+    if (plan.conditions.back().kept_row_share * row_count > max_direct_count) {
       continue;
     }
     absl::InlinedVector<const IndexedCondition*, kMaxPlannedConditionCount> conditions;
@@ -209,17 +222,8 @@ void FilterPlan::select_runs(WorkCost& cost) {
                          estimate_condition_ns(planned.condition, layout.row_count / kTileRowCount,
                                                layout.row_count / kTileRowCount));
     }
-    std::optional<std::vector<RowRun>> runs =
-        plan.index->select_runs(conditions, static_cast<size_t>(2 * max_listed_count));
-    if (!runs) {
-      continue;
-    }
-    if (const auto count = static_cast<double>(count_run_rows(*runs)); count <= max_direct_count) {
-      plan.direct_runs = std::move(runs);
-    } else if (is_conjunction) {
-      plan.slot_filter.emplace(layout, *runs);
-      cost += round_cost(kLocatedRowNs * count);
-    }
+    plan.direct_runs = plan.index->select_runs(
+        conditions, static_cast<size_t>(kMaxDirectExcess * max_direct_count), kernels_);
   }
 }
 
@@ -273,64 +277,65 @@ size_t FilterPlan::choose_condition_count(const LayoutPlan& layout, size_t block
   return best_count;
 }
 
-bool FilterPlan::restrict_block(const LayoutPlan& layout, size_t block, Savings savings, BlockMask& mask,
-                                WorkCost& cost) {
-  const size_t first_index = mask.applied_count;
-  size_t tile_count = mask.count_tiles();
-  mask.applied_count = choose_condition_count(layout, block, first_index, tile_count, savings);
-  for (size_t index = first_index; index < mask.applied_count && tile_count > 0; ++index) {
-    const IndexedCondition& condition = layout.conditions[index].condition;
-    cost += round_cost(estimate_condition_ns(condition, layout.index->get_tile_count(block), tile_count));
-    layout.index->apply_condition(condition, block, mask);
-    tile_count = mask.count_tiles();
+size_t FilterPlan::prepare_conditions(const LayoutPlan& layout, size_t block, Savings savings,
+                                      const BlockMask& mask) {
+  const size_t count = choose_condition_count(layout, block, mask.applied_count, mask.count_tiles(), savings);
+  for (size_t index = mask.applied_count; index < count; ++index) {
+    layout.index->prefetch_condition(layout.conditions[index].condition, block);
+    layout.index->prefetch_bitmaps(layout.conditions[index].condition, block, mask);
   }
-  return mask.applied_count > first_index;
+  return count;
 }
 
-void FilterPlan::prefetch_partitions(std::span<const PartitionScan> scans) const {
-  for (const PartitionScan& scan : scans) {
-    const LayoutPlan& layout = layouts_[scan.layout_index];
-    if (layout.slot_filter) {
-      continue;
+void FilterPlan::restrict_block(const LayoutPlan& layout, size_t block, size_t condition_count,
+                                BlockMask& mask, WorkCost& cost) const {
+  for (size_t index = std::exchange(mask.applied_count, condition_count); index < condition_count; ++index) {
+    const size_t tile_count = mask.count_tiles();
+    if (tile_count == 0) {
+      return;
     }
-    Savings savings = estimate_initial_savings(scan);
-    savings.tile_ns += kPrefetchTileNs * static_cast<double>(count_scanned_tiles(scan));
-    const size_t count =
-        choose_condition_count(layout, scan.partition_index, 0, count_scanned_tiles(scan), savings);
-    for (const PlannedCondition& planned : std::span(layout.conditions).first(count)) {
-      layout.index->prefetch_condition(planned.condition, scan.partition_index);
-    }
+    const IndexedCondition& condition = layout.conditions[index].condition;
+    cost += round_cost(estimate_condition_ns(condition, layout.index->get_tile_count(block), tile_count));
+    kernels_.restrict_mask(layout.index->locate_condition(condition, block), mask);
   }
 }
 
 void FilterPlan::restrict_partitions(std::span<PartitionScan> scans, bool is_seeding,
                                      CellWorkspace& workspace, WorkCost& cost) const {
-  for (size_t index = 0; PartitionScan & scan : scans) {
+  std::array<size_t, CellWorkspace::kMaxBatchSize> condition_counts;
+  for (size_t index = 0; index < scans.size(); ++index) {
+    const PartitionScan& scan = scans[index];
     const LayoutPlan& layout = layouts_[scan.layout_index];
-    BlockMask& mask = workspace.masks[index++];
+    BlockMask& mask = workspace.masks[index];
     mask.reset_tiles(scan.partition->tile_count);
     mask.retain_words(scan.word_mask);
     if (layout.slot_filter) {
       const std::span<const Slot> slots = layout.slot_filter->get_slots(
           *scan.partition, std::countr_zero(scan.word_mask), std::bit_width(scan.word_mask));
       cost += round_cost(kConditionNs + kListedPositionNs * static_cast<double>(slots.size()));
-      mask.retain_positions({&slots, 1});
+      kernels_.restrict_mask({.lists = {slots}}, mask);
       mask.applied_count = layout.conditions.size();
-    } else {
-      Savings savings = estimate_initial_savings(scan);
-      savings.row_ns = is_seeding ? kSeedTileRowsNs * static_cast<double>(count_scanned_tiles(scan)) : 0;
-      restrict_block(layout, scan.partition_index, savings, mask, cost);
     }
-    scan.word_mask = mask.get_words();
+    Savings savings = estimate_initial_savings(scan);
+    savings.row_ns = is_seeding ? kSeedTileRowsNs * static_cast<double>(count_scanned_tiles(scan)) : 0;
+    condition_counts[index] = prepare_conditions(layout, scan.partition_index, savings, mask);
+  }
+  for (size_t index = 0; index < scans.size(); ++index) {
+    PartitionScan& scan = scans[index];
+    restrict_block(layouts_[scan.layout_index], scan.partition_index, condition_counts[index],
+                   workspace.masks[index], cost);
+    scan.word_mask = workspace.masks[index].get_words();
   }
 }
 
+// The conditions of all blocks are loaded before the first is applied.
 void FilterPlan::restrict_tiles(CellWorkspace& workspace, WorkCost& cost) const {
   using GroupCandidate = CellWorkspace::GroupCandidate;
   const auto get_word = [&](const GroupCandidate& group) -> auto& {
     return workspace.words[group.word_index];
   };
-  const auto restrict_groups = [&](std::span<GroupCandidate> groups) {
+  PendingBlocks<GroupCandidate> pending_blocks;
+  const auto prepare_groups = [&](std::span<GroupCandidate> groups) {
     const PartitionScan& scan = *get_word(groups.front()).scan;
     const LayoutPlan& layout = layouts_[scan.layout_index];
     BlockMask& mask = workspace.masks[get_word(groups.front()).batch_index];
@@ -342,21 +347,27 @@ void FilterPlan::restrict_tiles(CellWorkspace& workspace, WorkCost& cost) const 
       mask.tiles[get_word(group).word] |= uint64_t{group.lanes} << group.first_tile;
     }
     const auto tile_count = static_cast<double>(mask.count_tiles());
-    if (restrict_block(layout, scan.partition_index,
-                       {.tile_ns = kSelectedTileNs * tile_count, .row_ns = kSelectedTileRowsNs * tile_count},
-                       mask, cost)) {
-      for (GroupCandidate& group : groups) {
-        group.lanes &= mask.tiles[get_word(group).word] >> group.first_tile;
-      }
+    const Savings savings{.tile_ns = kSelectedTileNs * tile_count,
+                          .row_ns = kSelectedTileRowsNs * tile_count};
+    if (const size_t count = prepare_conditions(layout, scan.partition_index, savings, mask);
+        count > mask.applied_count) {
+      pending_blocks.push_back({&scan, &mask, groups, count});
     }
   };
   visit_groups(
       std::span(workspace.groups.data(), workspace.group_count),
-      [&](const GroupCandidate& group) { return get_word(group).scan; }, restrict_groups);
+      [&](const GroupCandidate& group) { return get_word(group).scan; }, prepare_groups);
+  for (const auto& [scan, mask, groups, condition_count] : pending_blocks) {
+    restrict_block(layouts_[scan->layout_index], scan->partition_index, condition_count, *mask, cost);
+    for (GroupCandidate& group : groups) {
+      group.lanes &= mask->tiles[get_word(group).word] >> group.first_tile;
+    }
+  }
 }
 
 void FilterPlan::restrict_rows(std::span<const PartitionScan> scans, CellWorkspace& workspace,
                                std::vector<RowCandidates>& rows, WorkCost& cost) const {
+  PendingBlocks<RowCandidates> pending_blocks;
   visit_groups(std::span(rows), &RowCandidates::scan, [&](std::span<RowCandidates> tiles) {
     const PartitionScan& scan = *tiles.front().scan;
     const LayoutPlan& layout = layouts_[scan.layout_index];
@@ -369,12 +380,18 @@ void FilterPlan::restrict_rows(std::span<const PartitionScan> scans, CellWorkspa
       row_count += std::popcount(tile.lanes);
     }
     mask.assign_tiles(tiles);
-    if (restrict_block(layout, scan.partition_index, {.row_ns = kSelectedRowNs * row_count}, mask, cost)) {
-      for (RowCandidates& tile : tiles) {
-        tile.lanes &= mask.get_lanes(tile.tile);
-      }
+    if (const size_t count =
+            prepare_conditions(layout, scan.partition_index, {.row_ns = kSelectedRowNs * row_count}, mask);
+        count > mask.applied_count) {
+      pending_blocks.push_back({&scan, &mask, tiles, count});
     }
   });
+  for (const auto& [scan, mask, tiles, condition_count] : pending_blocks) {
+    restrict_block(layouts_[scan->layout_index], scan->partition_index, condition_count, *mask, cost);
+    for (RowCandidates& tile : tiles) {
+      tile.lanes &= mask->get_lanes(tile.tile);
+    }
+  }
 }
 
 size_t FilterPlan::count_rejected_duplicates(const PartitionScan& scan, std::span<const LayoutEntry> rows,
@@ -396,7 +413,9 @@ size_t FilterPlan::count_rejected_duplicates(const PartitionScan& scan, std::spa
     const double test_count =
         std::min(static_cast<double>(rows.size()),
                  search_.query.get_likely_hit_count() / layout.conditions.back().kept_row_share);
-    restrict_block(layout, block, {.row_ns = kTestedRowNs * test_count}, *mask, cost);
+    restrict_block(layout, block,
+                   prepare_conditions(layout, block, {.row_ns = kTestedRowNs * test_count}, *mask), *mask,
+                   cost);
   }
   const size_t begin = first_position % FilterIndex::kBlockPositionCount;
   const size_t end = std::min(FilterIndex::kBlockPositionCount, begin + rows.size());

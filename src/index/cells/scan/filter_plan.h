@@ -18,7 +18,7 @@ namespace driftless {
 class FilterPlan {
  public:
   // search has a filter, and outlives it.
-  explicit FilterPlan(Search& search);
+  FilterPlan(Search& search, const CellKernels& kernels);
 
   // The search has to call run_step() while this is true, and not between the three restrict methods.
   bool needs_step() const { return rejected_test_cost_ >= next_step_test_cost_; }
@@ -39,8 +39,6 @@ class FilterPlan {
   // Returns false if the partition certainly has no accepted row.
   bool may_have_rows(size_t layout_index, const Partition& partition) const;
 
-  // Starts to load what restrict_partitions() reads.
-  void prefetch_partitions(std::span<const PartitionScan> scans) const;
   // Sets the workspace's masks for CellKernels::select_tiles(), and removes the words without a row. Seeds
   // are chosen among accepted rows, so they get wider conditions too.
   void restrict_partitions(std::span<PartitionScan> scans, bool is_seeding, CellWorkspace& workspace,
@@ -85,11 +83,15 @@ class FilterPlan {
   // Returns how many of the layout's conditions are worth their cost, including the applied ones.
   static size_t choose_condition_count(const LayoutPlan& layout, size_t block, size_t applied_count,
                                        size_t tile_count, Savings savings);
-  // Returns false if no further condition was worth its cost.
-  static bool restrict_block(const LayoutPlan& layout, size_t block, Savings savings, BlockMask& mask,
-                             WorkCost& cost);
+  // Returns that count for mask, and starts to load the conditions that it lacks.
+  static size_t prepare_conditions(const LayoutPlan& layout, size_t block, Savings savings,
+                                   const BlockMask& mask);
+  // Applies those of the first condition_count conditions that mask lacks.
+  void restrict_block(const LayoutPlan& layout, size_t block, size_t condition_count, BlockMask& mask,
+                      WorkCost& cost) const;
 
   Search& search_;
+  const CellKernels& kernels_;
   std::vector<LayoutPlan> layouts_;
   std::vector<const Condition*> unread_conditions_;  // The one with the fewest intervals last.
   size_t next_layout_ = 0;                           // For that one.
