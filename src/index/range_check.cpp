@@ -1,5 +1,7 @@
 #include "index/range_check.h"
 
+#include <algorithm>
+
 #include "index/attributes/filter_evaluation.h"
 #include "index/store/segment.h"
 #include "query/undecided_values.h"
@@ -17,24 +19,48 @@ std::optional<RowBitmap> find_rows(const Filter& filter, const SegmentView& view
                                                   : std::optional(evaluation.take_accepted_rows());
 }
 
-Status check_segment(const Filter& filter, const Condition& condition, const SegmentView& view,
-                     WorkCost& cost) {
-  const Condition is_undecided{condition.fields, condition.undecided_intervals};
-  if (!find_rows({{is_undecided}}, view, cost)) {
-    return {};
+// Finds the rows for which one condition of a filter is undecided.
+class UndecidedRows {
+ public:
+  // The arguments must outlive it.
+  UndecidedRows(const Filter& filter, const Condition& condition) : filter_(filter), condition_(condition) {}
+
+  Status check_segment(const SegmentView& view, WorkCost& cost) {
+    if (!selection_) {
+      selection_ = create_selection();
+    }
+    Status status;
+    if (const std::optional<RowBitmap> rows = find_rows(*selection_, view, cost)) {
+      rows->visit_rows([&](uint32_t row) {
+        if (status && is_row_visible(view, row)) {
+          status = check_condition_is_decided(condition_, view.segment->get_id(row).format(),
+                                              view.attributes->get_attributes(row));
+        }
+      });
+    }
+    return status;
   }
-  Status status;
-  if (const std::optional<RowBitmap> rows =
-          find_rows(select_undecided_passages(filter, condition), view, cost)) {
-    rows->visit_rows([&](uint32_t row) {
-      if (status && is_row_visible(view, row)) {
-        status = check_condition_is_decided(condition, view.segment->get_id(row).format(),
-                                            view.attributes->get_attributes(row));
-      }
+
+ private:
+  // An evaluation ends at the first condition without a value in a table. That usually is the undecided one,
+  // which therefore comes first, unless a bound that may be a date has given it many intervals.
+  Filter create_selection() const {
+    constexpr size_t kMaxCheapIntervalCount = 16;
+    Filter selection = select_undecided_passages(filter_, condition_);
+    std::vector<Condition>& conditions = selection.conditions;
+    const auto undecided =
+        std::ranges::find(conditions, Condition{condition_.fields, condition_.undecided_intervals});
+    std::rotate(conditions.begin(), undecided, undecided + 1);
+    std::ranges::stable_partition(conditions, [](const Condition& condition) {
+      return condition.intervals.size() <= kMaxCheapIntervalCount;
     });
+    return selection;
   }
-  return status;
-}
+
+  const Filter& filter_;
+  const Condition& condition_;
+  std::optional<Filter> selection_;
+};
 
 // Tells from a summary whether rows may have a value that a condition cannot decide.
 class UndecidedTypes {
@@ -64,18 +90,17 @@ class UndecidedTypes {
   AttributeTypeSummary::TypeMask types_ = 0;
 };
 
-Status check_snapshot(const Filter& filter, const Condition& condition, const UndecidedTypes& types,
-                      const IndexSnapshot& snapshot, WorkCost& cost) {
+Status check_snapshot(UndecidedRows& rows, const UndecidedTypes& types, const IndexSnapshot& snapshot,
+                      WorkCost& cost) {
   if (const auto& [table_types, buffered_segments] = snapshot.get_attribute_types();
       !types.may_occur_in(table_types)) {
     for (const uint32_t index : buffered_segments) {
-      DRIFTLESS_RETURN_IF_ERROR(check_segment(filter, condition, snapshot.get_segments()[index], cost));
+      DRIFTLESS_RETURN_IF_ERROR(rows.check_segment(snapshot.get_segments()[index], cost));
     }
     return {};
   }
   for (const SegmentView& view : snapshot.get_segments()) {
-    DRIFTLESS_RETURN_IF_ERROR(types.may_occur_in(view) ? check_segment(filter, condition, view, cost)
-                                                       : Status());
+    DRIFTLESS_RETURN_IF_ERROR(types.may_occur_in(view) ? rows.check_segment(view, cost) : Status());
   }
   return {};
 }
@@ -85,7 +110,7 @@ Status check_snapshot(const Filter& filter, const Condition& condition, const Un
 Status check_ranges_are_decided(const Filter& filter, const SegmentView& view, WorkCost& cost) {
   for (const Condition& condition : filter.conditions) {
     if (!condition.undecided_intervals.empty() && UndecidedTypes(condition).may_occur_in(view)) {
-      DRIFTLESS_RETURN_IF_ERROR(check_segment(filter, condition, view, cost));
+      DRIFTLESS_RETURN_IF_ERROR(UndecidedRows(filter, condition).check_segment(view, cost));
     }
   }
   return {};
@@ -98,8 +123,9 @@ Status check_ranges_are_decided(const Filter& filter, std::span<const IndexSnaps
       continue;
     }
     const UndecidedTypes types(condition);
+    UndecidedRows rows(filter, condition);
     for (const IndexSnapshotPointer& snapshot : snapshots) {
-      DRIFTLESS_RETURN_IF_ERROR(check_snapshot(filter, condition, types, *snapshot, cost));
+      DRIFTLESS_RETURN_IF_ERROR(check_snapshot(rows, types, *snapshot, cost));
     }
   }
   return {};

@@ -305,27 +305,48 @@ bool AttributeDictionary::may_be_in_intervals(uint32_t field, uint32_t ordinal,
 }
 
 // The shorter of the two lists bounds the iteration count.
-void AttributeDictionary::find_attributes(uint32_t field, std::span<const AttributeInterval> intervals,
-                                          std::vector<AttributeRange>& ranges) const {
-  if (const OrdinalRange ordinals = get_ordinals({field, field + 1});
-      ordinals.get_size() < intervals.size()) {
-    visit_attributes(field, ordinals, [&](std::string_view attribute, const AttributeRange& range) {
-      intervals = {std::ranges::upper_bound(intervals, attribute, {}, &AttributeInterval::end),
-                   intervals.end()};
-      if (!intervals.empty() && intervals.front().begin <= attribute) {
-        ranges.push_back(range);
-      }
-    });
-    return;
+size_t AttributeDictionary::find_attributes(uint32_t field, std::span<const AttributeInterval> intervals,
+                                            std::vector<AttributeRange>& ranges) const {
+  if (intervals.empty()) {
+    return 0;
   }
-  Position end;
-  for (const AttributeInterval& interval : intervals) {
-    const Position begin = find_lower_bound(field, interval.begin, end.block);
-    end = find_lower_bound(field, interval.end, begin.block);
-    if (begin.ordinal < end.ordinal) {
-      ranges.push_back({{begin.ordinal, end.ordinal}, {begin.posting_offset, end.posting_offset}});
-    }
+  const Position begin = find_lower_bound(field, intervals.front().begin, 0);
+  return 1 + find_attributes_between(field, intervals, begin,
+                                     find_lower_bound(field, intervals.back().end, begin.block), ranges);
+}
+
+size_t AttributeDictionary::find_attributes_between(uint32_t field,
+                                                    std::span<const AttributeInterval> intervals,
+                                                    Position begin, Position end,
+                                                    std::vector<AttributeRange>& ranges) const {
+  // Decoding this many attributes takes as long as looking up one interval.
+  constexpr size_t kAttributesPerLookup = 4;
+  if (begin.ordinal >= end.ordinal) {
+    return 0;
   }
+  if (intervals.size() == 1) {
+    ranges.push_back({{begin.ordinal, end.ordinal}, {begin.posting_offset, end.posting_offset}});
+    return 0;
+  }
+  // More attributes may leave a wide gap, which a further division finds.
+  if (const size_t count = end.ordinal - begin.ordinal;
+      count <= std::min<size_t>(2 * kBlockAttributeCount, kAttributesPerLookup * (intervals.size() - 2))) {
+    visit_attributes(
+        field, {begin.ordinal, end.ordinal}, [&](std::string_view attribute, const AttributeRange& range) {
+          intervals = {std::ranges::upper_bound(intervals, attribute, {}, &AttributeInterval::end),
+                       intervals.end()};
+          if (!intervals.empty() && intervals.front().begin <= attribute) {
+            ranges.push_back(range);
+          }
+        });
+    return 1 + count / kAttributesPerLookup;
+  }
+  const std::span first_half = intervals.first(intervals.size() / 2);
+  const std::span second_half = intervals.subspan(first_half.size());
+  const Position first_end = find_lower_bound(field, first_half.back().end, begin.block);
+  const Position second_begin = find_lower_bound(field, second_half.front().begin, first_end.block);
+  const size_t first_count = find_attributes_between(field, first_half, begin, first_end, ranges);
+  return 1 + first_count + find_attributes_between(field, second_half, second_begin, end, ranges);
 }
 
 // A binary search for the block of one attribute. The cache misses of several overlap if they alternate.

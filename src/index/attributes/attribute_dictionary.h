@@ -75,9 +75,10 @@ class AttributeDictionary {
   // which spares decoding it.
   bool may_be_in_intervals(uint32_t field, uint32_t ordinal,
                            std::span<const AttributeInterval> intervals) const;
-  // Appends the ranges of the field's attributes that lie in the sorted intervals.
-  void find_attributes(uint32_t field, std::span<const AttributeInterval> intervals,
-                       std::vector<AttributeRange>& ranges) const;
+  // Appends the ranges of the field's attributes that lie in the sorted intervals. Returns about how many
+  // intervals it has looked up, which is few if most lie between the same attributes.
+  size_t find_attributes(uint32_t field, std::span<const AttributeInterval> intervals,
+                         std::vector<AttributeRange>& ranges) const;
 
   // Returns the position of the field's first attribute that is not less than attribute. first_block is zero,
   // or from the position of a lesser attribute.
@@ -123,6 +124,9 @@ class AttributeDictionary {
 
   struct BlockSearch;
 
+  // The same, given the positions of the first interval's beginning and of the last one's end.
+  size_t find_attributes_between(uint32_t field, std::span<const AttributeInterval> intervals, Position begin,
+                                 Position end, std::vector<AttributeRange>& ranges) const;
   void prefetch_entries(const Block* block) const;
   uint32_t find_block(uint32_t field, uint32_t ordinal) const {
     return fields_[field].first_block + (ordinal - fields_[field].first_ordinal) / kBlockAttributeCount;

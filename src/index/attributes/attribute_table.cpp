@@ -111,12 +111,14 @@ RunOrdinals::Reader AttributeTable::create_reader(const Condition& condition) co
   return create_reader(dictionary_.find_fields(condition.fields));
 }
 
-void AttributeTable::find_attributes(const Condition& condition,
-                                     std::vector<AttributeRange>& attributes) const {
+size_t AttributeTable::find_attributes(const Condition& condition,
+                                       std::vector<AttributeRange>& attributes) const {
   const OrdinalRange fields = dictionary_.find_fields(condition.fields);
+  size_t lookup_count = 0;
   for (uint32_t field = fields.begin; field < fields.end; ++field) {
-    dictionary_.find_attributes(field, condition.intervals, attributes);
+    lookup_count += dictionary_.find_attributes(field, condition.intervals, attributes);
   }
+  return lookup_count;
 }
 
 void AttributeTable::prefetch_lookups(std::span<const AttributeTable* const> tables, const Filter& filter) {

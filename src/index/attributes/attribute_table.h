@@ -55,8 +55,9 @@ class AttributeTable {
   GroupKeyCache& get_group_key_cache() const { return group_key_cache_; }
   bool satisfies_condition(const Condition& condition, uint32_t run, WorkCost& cost) const;
 
-  // Appends the attributes in the fields and intervals of condition, in order.
-  void find_attributes(const Condition& condition, std::vector<AttributeRange>& attributes) const;
+  // Appends the attributes in the fields and intervals of condition, in order. Returns about how many
+  // intervals it has looked up.
+  size_t find_attributes(const Condition& condition, std::vector<AttributeRange>& attributes) const;
   RunOrdinals::Reader create_reader(const Condition& condition) const;
   RunOrdinals::Reader create_reader(OrdinalRange fields) const {
     return {run_ordinals_, dictionary_.get_ordinals(fields)};

@@ -56,14 +56,14 @@ void FilterEvaluation::run_step(WorkCost& cost) {
 void FilterEvaluation::look_up_attributes(const AttributeTable& table, PendingCondition& pending,
                                           WorkCost& cost) {
   const auto first_index = static_cast<uint32_t>(attributes_.size());
-  table.find_attributes(*pending.condition, attributes_);
+  const size_t lookup_count = table.find_attributes(*pending.condition, attributes_);
   pending.attribute_indexes = {first_index, static_cast<uint32_t>(attributes_.size())};
   pending.posting_count = 0;
   for (const AttributeRange& attributes : get_attributes(pending)) {
     pending.posting_count += attributes.postings.get_size();
     table.prefetch_postings(attributes);
   }
-  cost += estimate_lookup_cost(*pending.condition);
+  cost += kLookupCost + kIntervalCost * lookup_count;
 }
 
 // The rarest positive condition is applied first. Negated ones come last, when they may need no lookup.

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "index/attributes/filter_evaluation.h"
@@ -137,6 +139,42 @@ TEST(AttributeIndexTest, dictionary_finds_the_same_attributes_as_a_sorted_array)
                   std::tie(first, last, posting_offsets[first], posting_offsets[last]));
       }
     }
+  }
+}
+
+TEST(AttributeIndexTest, many_intervals_need_few_lookups_where_the_field_has_no_attributes) {
+  const auto format_number = [](size_t number) { return fmt::format("{:06}", number); };
+  std::mt19937 random(1);
+  std::vector<std::string> stored;
+  for (size_t number = 500'000; stored.size() < 1000; number += 1 + random() % 9) {
+    stored.push_back(format_number(number));
+  }
+  const std::vector<std::string_view> attributes(stored.begin(), stored.end());
+  std::vector<uint32_t> posting_offsets(attributes.size() + 1);
+  std::iota(posting_offsets.begin(), posting_offsets.end(), 0);
+  const AttributeDictionary dictionary({{{"field", {0, static_cast<uint32_t>(attributes.size())}}}},
+                                       attributes, posting_offsets);
+  for (const size_t max_step : {2, 20, 200, 2000, 200'000}) {
+    Condition condition;
+    for (size_t end = max_step < 200 ? 490'000 : 0;
+         end < (max_step < 200 ? 510'000 : 500'000 + 1000 * 100);) {
+      const size_t begin = end + 1 + random() % max_step;
+      end = std::min<size_t>(999'999, begin + 1 + random() % max_step);
+      condition.intervals.push_back({format_number(begin), format_number(end)});
+    }
+    std::vector<AttributeRange> ranges;
+    const size_t lookup_count = dictionary.find_attributes(0, condition.intervals, ranges);
+    std::vector<uint32_t> found_ordinals;
+    for (const auto [ordinals, postings] : ranges) {
+      EXPECT_EQ(std::tie(postings.begin, postings.end), std::tie(ordinals.begin, ordinals.end));
+      std::ranges::copy(std::views::iota(ordinals.begin, ordinals.end), std::back_inserter(found_ordinals));
+    }
+    std::vector<uint32_t> expected_ordinals;
+    std::ranges::copy_if(std::views::iota(size_t{0}, attributes.size()),
+                         std::back_inserter(expected_ordinals),
+                         [&](size_t ordinal) { return condition.matches_attribute(attributes[ordinal]); });
+    EXPECT_EQ(found_ordinals, expected_ordinals) << max_step;
+    EXPECT_LE(lookup_count, std::max<size_t>(20, condition.intervals.size() / 2)) << max_step;
   }
 }
 
