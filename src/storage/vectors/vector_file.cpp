@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <bitset>
 #include <set>
 
 #include "common/hash.h"
@@ -14,14 +15,19 @@ namespace {
 constexpr uint64_t kMaxDataBytes = uint64_t{1} << 40;
 constexpr size_t kMaxRecordBytes = (size_t{1} << 24) - 1;
 
-// Reading and writing this many unchanged slots costs less than the system calls of another batch.
-constexpr uint64_t kMaxSkippedSlotCount = 64;
+// A batch lies within one aligned group of this many slots.
+constexpr uint64_t kGroupSlotCount = 64;
+// A batch that replaces this many records moves the others of its group too. Otherwise they would keep the
+// blocks of the replaced ones allocated (journal/bug-999-partial-repair-fills-the-disk.md).
+constexpr size_t kMinReplacedRecordsToMoveGroup = kGroupSlotCount / 8;
 constexpr uint64_t kSlotsPerRead = 8192;
 // Replaced records are freed in ranges of this size, or of this share of a small file. One call for each
 // batch took longer than the rest of a repair on a file system that discards blocks
 // (journal/vector-files.md).
 constexpr uint64_t kMinFreedBytes = uint64_t{8} << 20;
 constexpr uint64_t kFileBytesPerFreedByte = 64;
+// Smaller ranges are freed too, once they add up to this many times that size.
+constexpr uint64_t kMaxZeroBytesFactor = 4;
 // A data file is compacted when it takes more than twice the size of its records, plus this.
 constexpr uint64_t kCompactionSlackBytes = uint64_t{256} << 10;
 // Writes wait for one step of a compaction, or of the clearing of gaps.
@@ -34,6 +40,10 @@ uint32_t compute_checksum(uint64_t record_index, std::string_view record) {
 
 uint64_t get_record_index(const StoredVector* vector) {
   return vector->version / kRecordVersionCount;
+}
+
+uint64_t get_group_index(const StoredVector* vector) {
+  return get_record_index(vector) / kGroupSlotCount;
 }
 
 }  // namespace
@@ -153,9 +163,8 @@ rocksdb::Status VectorFile::write_vectors(std::span<const StoredVector> vectors)
 rocksdb::Status VectorFile::write_batches(std::span<const StoredVector> vectors) {
   std::vector<const StoredVector*> batch;
   for (const StoredVector& vector : vectors) {
-    if (!batch.empty() &&
-        (vector.version <= batch.back()->version ||
-         get_record_index(&vector) - get_record_index(batch.back()) > kMaxSkippedSlotCount)) {
+    if (!batch.empty() && (vector.version <= batch.back()->version ||
+                           get_group_index(&vector) != get_group_index(batch.back()))) {
       if (auto status = write_batch(std::exchange(batch, {})); !status.ok()) {
         return status;
       }
@@ -168,19 +177,34 @@ rocksdb::Status VectorFile::write_batches(std::span<const StoredVector> vectors)
 }
 
 rocksdb::Status VectorFile::write_batch(std::span<const StoredVector* const> batch) {
-  const uint64_t first_index = get_record_index(batch.front());
+  const uint64_t first_index = get_group_index(batch.front()) * kGroupSlotCount;
   std::vector<Slot> slots;
-  rocksdb::Status status = read_slots(first_index, get_record_index(batch.back()) + 1, slots);
+  rocksdb::Status status = read_slots(first_index, first_index + kGroupSlotCount, slots);
+  std::bitset<kGroupSlotCount> are_replaced;
+  for (const StoredVector* vector : batch) {
+    const uint64_t slot_index = get_record_index(vector) - first_index;
+    are_replaced[slot_index] = slots[slot_index].size_bytes > 0;
+  }
+  const bool moves_group = are_replaced.count() >= kMinReplacedRecordsToMoveGroup;
+  size_t changed_begin = kGroupSlotCount;
+  size_t changed_end = 0;
   std::vector<Slot> old_slots;
   const uint64_t data_offset = data_.get_size();
   std::string records;
   std::string old_record;
   std::string record;
-  while (status.ok() && !batch.empty()) {
-    const uint64_t index = get_record_index(batch.front());
+  for (uint64_t index = first_index; status.ok() && index < first_index + kGroupSlotCount; ++index) {
     const size_t vector_count = std::ranges::upper_bound(batch, index, {}, get_record_index) - batch.begin();
     Slot& slot = slots[index - first_index];
+    if (vector_count == 0 && !moves_group) {
+      continue;
+    }
     status = read_record(index, slot, old_record);
+    if (vector_count == 0 && old_record.empty()) {
+      continue;
+    }
+    changed_begin = std::min(changed_begin, index - first_index);
+    changed_end = index - first_index + 1;
     merge_record(index, old_record, std::exchange(batch, batch.subspan(vector_count)).first(vector_count),
                  record);
     // The last record of the file grows where it is, or single writes would leave mostly zeros.
@@ -198,8 +222,10 @@ rocksdb::Status VectorFile::write_batch(std::span<const StoredVector* const> bat
   }
   status = status.ok() ? clear_replaced_records(old_slots) : status;
   status = status.ok() ? data_.write_bytes(data_offset, std::as_bytes(std::span(records))) : status;
-  return status.ok() ? slots_.write_bytes(first_index * sizeof(Slot), std::as_bytes(std::span(slots)))
-                     : status;
+  return status.ok()
+             ? slots_.write_bytes((first_index + changed_begin) * sizeof(Slot),
+                                  std::as_bytes(std::span(slots).first(changed_end).subspan(changed_begin)))
+             : status;
 }
 
 rocksdb::Status VectorFile::read_record(uint64_t record_index, const Slot& slot, std::string& record) const {
@@ -360,19 +386,28 @@ rocksdb::Status VectorFile::clear_replaced_records(std::span<const Slot> slots) 
   may_be_fragmented_ |= !extents.empty();
   std::vector<Extent> zero_blocks;
   rocksdb::Status status = data_.overwrite_extents(std::move(extents), zero_blocks);
+  const uint64_t min_freed_bytes = std::min(kMinFreedBytes, data_.get_size() / kFileBytesPerFreedByte);
   for (Extent range : zero_blocks) {
     range.end = std::min(range.end, data_.get_size());  // Later records may share the last block.
     auto other = zero_ranges_.upper_bound(range.end);
     while (other != zero_ranges_.begin() && std::prev(other)->second >= range.begin) {
       --other;
       range = {std::min(range.begin, other->first), std::max(range.end, other->second)};
+      zero_bytes_ -= other->second - other->first;
       other = zero_ranges_.erase(other);
     }
-    if (range.get_size() < std::min(kMinFreedBytes, data_.get_size() / kFileBytesPerFreedByte)) {
+    if (range.get_size() < min_freed_bytes) {
       zero_ranges_.emplace(range.begin, range.end);
+      zero_bytes_ += range.get_size();
     } else {
       data_.free_blocks(range);  // A failure only leaves them allocated.
     }
+  }
+  while (zero_bytes_ > kMaxZeroBytesFactor * min_freed_bytes) {
+    const Extent range{zero_ranges_.begin()->first, zero_ranges_.begin()->second};
+    zero_ranges_.erase(zero_ranges_.begin());
+    zero_bytes_ -= range.get_size();
+    data_.free_blocks(range);
   }
   return status;
 }

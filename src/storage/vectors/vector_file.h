@@ -64,7 +64,7 @@ class VectorFile {
   rocksdb::Status read_vectors(VersionRange range, std::vector<StoredVector>& vectors) const
       EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   rocksdb::Status write_batches(std::span<const StoredVector> vectors) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // The versions of the batch ascend, with small gaps at most.
+  // The versions of the batch ascend, and their slots are in one group.
   rocksdb::Status write_batch(std::span<const StoredVector* const> batch) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   rocksdb::Status clear_replaced_records(std::span<const Slot> slots) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool is_erased(Version version) const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
@@ -80,6 +80,7 @@ class VectorFile {
   // The begin and the end of each range of data blocks that is zero, but too small to be worth freeing yet.
   // The next start frees what is left.
   std::map<uint64_t, uint64_t> zero_ranges_ GUARDED_BY(mutex_);
+  uint64_t zero_bytes_ GUARDED_BY(mutex_) = 0;  // The sum of their sizes.
   bool may_be_fragmented_ GUARDED_BY(mutex_) = true;
   // By version. A repair or a backfill may write from a view that is older than the purge. No view is older
   // than this object.

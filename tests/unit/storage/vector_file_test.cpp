@@ -1,6 +1,7 @@
 #include "storage/vectors/vector_file.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <map>
@@ -160,6 +161,50 @@ TEST_F(VectorFileTest, opening_clears_the_vectors_whose_slots_were_lost) {
   EXPECT_EQ(count_data_bytes(28) + count_data_bytes(90), 0);
   EXPECT_THAT(list_versions(), ElementsAre(40));
 }
+
+class PartialRewriteTest : public testing::TestWithParam<double> {};
+
+TEST_P(PartialRewriteTest, takes_little_further_disk_space) {
+  constexpr size_t kRangeVersionCount = 1024;
+  constexpr size_t kRangeCount = 200;
+  const TemporaryDirectory directory;
+  const std::filesystem::path data_path = directory.get_path() / "data";
+  VectorFile file(kFirstSpace, directory.get_path() / "slots", data_path);
+  ASSERT_TRUE(file.open_files().ok());
+  const auto count_blocks = [&] {
+    struct stat status {};
+    EXPECT_EQ(stat(data_path.c_str(), &status), 0);
+    return status.st_blocks;
+  };
+  std::vector<StoredVector> expected;
+  for (Version version = 1; version <= kRangeCount * kRangeVersionCount; ++version) {
+    expected.push_back({version, kFirstSpace, EncodedVector(120, 1)});
+  }
+  ASSERT_TRUE(file.write_vectors(expected).ok());
+  const auto initial_block_count = count_blocks();
+
+  std::mt19937 generator(1);
+  for (size_t range_index = 0; range_index < kRangeCount; ++range_index) {
+    std::vector<StoredVector> replacements;
+    for (StoredVector& vector :
+         std::span(expected).subspan(range_index * kRangeVersionCount, kRangeVersionCount)) {
+      if (std::bernoulli_distribution(GetParam())(generator)) {
+        replacements.push_back(vector = {vector.version, kFirstSpace, EncodedVector(120, 2)});
+      }
+    }
+    ASSERT_TRUE(file.write_vectors(replacements).ok());
+  }
+
+  EXPECT_LT(count_blocks(), initial_block_count * 5 / 4);
+  std::vector<StoredVector> actual;
+  ASSERT_TRUE(file.visit_vectors({0, expected.size() + 1},
+                                 [&](const StoredVector& vector) { actual.push_back(vector); })
+                  .ok());
+  EXPECT_TRUE(actual == expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fractions, PartialRewriteTest,
+                         testing::Values(0.003, 0.008, 0.02, 0.1, 0.2, 0.3, 1));
 
 TEST(VectorFile, keeps_only_the_newest_vectors_after_dense_and_sparse_rewrites) {
   constexpr Version kVersionCount = 10'000;
