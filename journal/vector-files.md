@@ -34,7 +34,7 @@ runs have about 14. A batch now takes one read and one write of the slots, and o
 | **Overwrite each batch at once, and free the zeros in ranges of 8 MiB** | Chosen. Only appended bytes start a writeback, so most of the zeros never reach the disk. |
 
 Ranges that stay smaller are freed at the next start. A block that still holds one intact vector is never freed, so a repair of most, but not all,
-vectors leaves the file nearly twice as large. That was so before, and is not fixed.
+vectors leaves the file nearly twice as large. [Bug 999](bug-999-partial-repair-fills-the-disk.md) has the fix.
 
 ## Late writes
 
