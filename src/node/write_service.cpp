@@ -1,6 +1,5 @@
 #include "node/write_service.h"
 
-#include "common/concurrency/pacer.h"
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "common/passages/document_id.h"
@@ -23,11 +22,6 @@ constexpr size_t kMaxPendingBytes = size_t{64} << 20;
 constexpr size_t kRequestOverheadBytes = 1024;
 // Writes up to this size are batched. They do not wait for the apply queue, which admits writes singly.
 constexpr size_t kMaxSmallWriteBytes = size_t{16} << 10;
-// Checking, logging, applying and flushing a batch, on three replicas. A node pays for those of its
-// primaries.
-constexpr Duration kBulkWriteTimePerByte = std::chrono::nanoseconds(100);
-// Later writes to the same shard wait too, and a ticket has a limited lifetime.
-constexpr Duration kMaxBulkWritePause = kTicketLifetime / 2;
 
 // A redacted line only gets its recorded outcome. An update that has started on its anchor would stay half
 // done, so only its steps wait for space.
@@ -231,11 +225,9 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
   if (is_small) {
     batcher_.submit_write(std::move(check_write));
   } else {
-    check_pool_.submit([this, size_bytes,
-                        pause_end_time = start + std::min(kMaxBulkWritePause, (deadline - start) / 4),
-                        check_write = std::move(check_write)]() mutable {
-      Pacer::get_instance().wait_for_budget(WorkPriority::kBulkWrite, size_bytes * kBulkWriteTimePerByte,
-                                            pause_end_time);
+    bulk_admission_.add_write(size_bytes);
+    check_pool_.submit([this, size_bytes, start, deadline, check_write = std::move(check_write)]() mutable {
+      bulk_admission_.wait_for_turn(size_bytes, start, deadline);
       host_.wait_for_apply_capacity();
       loop_.post(check_write());
     });

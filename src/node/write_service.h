@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/random_id.h"
+#include "node/bulk_admission.h"
 #include "node/changes/change_runner.h"
 #include "replica/io/write_batcher.h"
 #include "replica/replica_host.h"
@@ -41,6 +42,7 @@ class WriteService {
   ChangeRunner& change_runner_;
   size_t pending_bytes_ = 0;  // Of the requests that have no reply yet.
   std::map<ShardId, ShardWrites> shards_;
+  BulkAdmission bulk_admission_{Pacer::get_instance()};
   ThreadPool check_pool_;
   WriteBatcher batcher_{loop_, check_pool_, {}};
 };

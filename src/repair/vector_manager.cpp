@@ -250,14 +250,15 @@ class VectorManager::State {
     const auto run_urgent_step = [&](const auto& replica) {
       return !replica->is_reported_verified(active_space) && replica->run_work_step(settings, scope);
     };
-    if (!is_poller && finish_step(std::ranges::any_of(replicas, run_urgent_step), WorkPriority::kUrgent)) {
+    if (!is_poller && finish_step(std::ranges::any_of(replicas, run_urgent_step), WorkPriority::kRepair)) {
       return true;
     }
     bool has_worked = false;
     for (const auto& replica : replicas) {
-      const bool is_upgrading = settings.has_target() && replica->is_reported_verified(active_space);
-      has_worked |= finish_step(replica->run_work_step(settings, scope),
-                                is_upgrading ? WorkPriority::kDeferrable : WorkPriority::kUrgent) ||
+      const WorkPriority priority = !replica->is_reported_verified(active_space) ? WorkPriority::kRepair
+                                    : settings.has_target()                      ? WorkPriority::kDeferrable
+                                                                                 : WorkPriority::kUrgent;
+      has_worked |= finish_step(replica->run_work_step(settings, scope), priority) ||
                     (is_poller && finish_step(replica->run_tree_build_step(), WorkPriority::kDeferrable));
     }
     if (is_poller) {

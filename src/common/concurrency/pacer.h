@@ -2,6 +2,7 @@
 // priorities do not: between processes, and between virtual cores.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <list>

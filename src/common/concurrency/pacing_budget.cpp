@@ -1,5 +1,6 @@
 #include "common/concurrency/pacing_budget.h"
 
+#include <array>
 #include <cmath>
 
 namespace driftless {
@@ -12,7 +13,7 @@ constexpr double kShareIncrement = 0.02;
 // The nth consecutive late interval multiplies the share by the nth power of this. So one stall of the host
 // costs little, and a lasting delay takes nine tenths of the share within 100 ms.
 constexpr double kShareFactor = 0.85;
-constexpr std::array<double, kWorkPriorityCount> kMinShares{0.25, 0.1, 0.05};
+constexpr std::array<double, kWorkPriorityCount> kMinShares{0.5, 0.25, 0.1, 0.05};
 // Covers the time for which a waiting thread oversleeps.
 constexpr double kBurstSeconds = 0.004;
 
@@ -21,10 +22,11 @@ constexpr double kBurstSeconds = 0.004;
 PacingBudget::PacingBudget(size_t core_count)
     : core_count_(static_cast<double>(core_count)),
       share_(kMaxShare),
-      shared_bucket_(kBurstSeconds * core_count_),
-      minimum_buckets_{TokenBucket(kBurstSeconds * core_count_ * kMinShares[0]),
-                       TokenBucket(kBurstSeconds * core_count_ * kMinShares[1]),
-                       TokenBucket(kBurstSeconds * core_count_ * kMinShares[2])} {}
+      shared_bucket_(kBurstSeconds * core_count_) {
+  for (const double share : kMinShares) {
+    minimum_buckets_.emplace_back(kBurstSeconds * core_count_ * share);
+  }
+}
 
 void PacingBudget::record_delay(Duration delay) {
   if (delay > kTargetDelay) {

@@ -1,7 +1,7 @@
 // Decides how much processor time a node's background work gets beside its searches. See journal/pacing.md.
 #pragma once
 
-#include <array>
+#include <vector>
 
 #include "common/concurrency/token_bucket.h"
 #include "common/types.h"
@@ -10,11 +10,12 @@ namespace driftless {
 
 // In the order in which the budget serves them.
 enum class WorkPriority : uint8_t {
-  kUrgent,      // Searches are slow or partial until it ends: repair, layouts, text packs and snapshots.
+  kRepair,  // Searches lack a replica until it ends.
+  kUrgent,  // Searches are slower or less safe until it ends: layouts, text packs, the scrub and snapshots.
   kBulkWrite,   // A client waits for it.
   kDeferrable,  // The word index, compactions, model upgrades, backups and exports.
 };
-inline constexpr size_t kWorkPriorityCount = 3;
+inline constexpr size_t kWorkPriorityCount = 4;
 
 // A rate of processor time, which falls multiplicatively while searches wait for cores and rises additively
 // otherwise (Chiu and Jain, 1989). At its maximum it limits nothing. Each priority also has a minimum rate,
@@ -41,7 +42,7 @@ class PacingBudget {
   int late_interval_count_ = 0;  // Consecutive ones.
   // A token is a second of processor time.
   TokenBucket shared_bucket_;
-  std::array<TokenBucket, kWorkPriorityCount> minimum_buckets_;
+  std::vector<TokenBucket> minimum_buckets_;  // By priority.
 };
 
 }  // namespace driftless

@@ -41,10 +41,10 @@ Rates simulate_work(PacingBudget& budget, const std::vector<WorkPriority>& prior
 
 TEST(PacingBudget, limits_nothing_while_searches_do_not_wait) {
   PacingBudget budget(kCoreCount);
-  const Rates rates = simulate_work(budget, {WorkPriority::kUrgent, WorkPriority::kDeferrable},
+  const Rates rates = simulate_work(budget, {WorkPriority::kRepair, WorkPriority::kDeferrable},
                                     [](double /*rate*/) { return 500us; });
-  EXPECT_NEAR(rates[0], kCoreCount, 1e-6);
-  EXPECT_NEAR(rates[2], kCoreCount, 1e-6);
+  EXPECT_NEAR(rates.front(), kCoreCount, 1e-6);
+  EXPECT_NEAR(rates.back(), kCoreCount, 1e-6);
 }
 
 TEST(PacingBudget, falls_within_100_ms_and_is_lifted_within_2_s) {
@@ -61,14 +61,15 @@ TEST(PacingBudget, falls_within_100_ms_and_is_lifted_within_2_s) {
 
 TEST(PacingBudget, gives_every_priority_its_minimum_under_a_lasting_delay) {
   PacingBudget budget(kCoreCount);
-  const Rates rates =
-      simulate_work(budget, {WorkPriority::kUrgent, WorkPriority::kBulkWrite, WorkPriority::kDeferrable},
-                    [](double /*rate*/) { return kLongDelay; });
+  const Rates rates = simulate_work(
+      budget,
+      {WorkPriority::kRepair, WorkPriority::kUrgent, WorkPriority::kBulkWrite, WorkPriority::kDeferrable},
+      [](double /*rate*/) { return kLongDelay; });
   for (const double rate : rates) {
     EXPECT_GT(rate, 0.045 * kCoreCount);
   }
-  EXPECT_GT(rates[0], 0.24 * kCoreCount);
-  EXPECT_LT(rates[2], 0.06 * kCoreCount);
+  EXPECT_GT(rates.front(), 0.49 * kCoreCount);
+  EXPECT_LT(rates.back(), 0.06 * kCoreCount);
 }
 
 TEST(PacingBudget, converges_to_the_cores_that_searches_leave) {
@@ -76,18 +77,18 @@ TEST(PacingBudget, converges_to_the_cores_that_searches_leave) {
     PacingBudget budget(kCoreCount);
     const Rates rates = simulate_work(budget, {WorkPriority::kDeferrable},
                                       [&](double rate) { return rate > free_core_count ? kLongDelay : 0ms; });
-    EXPECT_GT(rates[2], 0.8 * free_core_count);
-    EXPECT_LT(rates[2], 1.05 * free_core_count);
+    EXPECT_GT(rates.back(), 0.8 * free_core_count);
+    EXPECT_LT(rates.back(), 1.05 * free_core_count);
   }
 }
 
 TEST(PacingBudget, keeps_most_cores_when_the_host_stalls_five_times_a_second) {
   PacingBudget budget(kCoreCount);
   int interval_count = 0;
-  const Rates rates = simulate_work(budget, {WorkPriority::kUrgent}, [&](double /*rate*/) {
+  const Rates rates = simulate_work(budget, {WorkPriority::kRepair}, [&](double /*rate*/) {
     return ++interval_count % 10 == 0 ? kLongDelay : 0ms;
   });
-  EXPECT_GT(rates[0], 0.9 * kCoreCount);
+  EXPECT_GT(rates.front(), 0.9 * kCoreCount);
 }
 
 // Leaves deferrable work a debt that takes hours to pay.
