@@ -57,7 +57,11 @@ Result<json::value> parse_json(std::string_view text, json::storage_ptr storage,
     return make_error(ErrorCode::kInvalidArgument, "invalid JSON: the encoding is UTF-16, expected UTF-8");
   }
   text = remove_byte_order_mark(text);
-  json::basic_parser<JsonHandler> parser({}, std::move(storage), max_value_count);
+  // Boost's own check reads a string byte by byte from its first character beyond ASCII on.
+  const bool is_utf8 = is_valid_utf8(text);
+  json::parse_options options;
+  options.allow_invalid_utf8 = is_utf8;
+  json::basic_parser<JsonHandler> parser(options, std::move(storage), max_value_count);
   json::error_code error;
   const size_t offset = parser.write_some(false, text.data(), text.size(), error);
   if (!error && offset < text.size()) {
@@ -76,7 +80,7 @@ Result<json::value> parse_json(std::string_view text, json::storage_ptr storage,
   }
   if (error) {
     return make_error(ErrorCode::kInvalidArgument, "invalid JSON at byte {}: {}", offset + 1,
-                      is_valid_utf8(text) ? error.message() : "the text is not valid UTF-8");
+                      is_utf8 ? error.message() : "the text is not valid UTF-8");
   }
   return parser.handler().release_value();
 }

@@ -1,9 +1,11 @@
 #include "common/text.h"
 
 #include <absl/strings/ascii.h>
+#include <emmintrin.h>
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace driftless {
 namespace {
@@ -15,6 +17,22 @@ bool is_white_space(int32_t code_point) {
   const auto category = utf8proc_category(code_point);
   return code_point == 0x85 || category == UTF8PROC_CATEGORY_ZS || category == UTF8PROC_CATEGORY_ZL ||
          category == UTF8PROC_CATEGORY_ZP;
+}
+
+// Returns the length of the prefix of text that has only ASCII.
+size_t count_ascii_bytes(std::string_view text) {
+  size_t count = 0;
+  for (; count + sizeof(__m128i) <= text.size(); count += sizeof(__m128i)) {
+    if (const uint32_t bits =
+            _mm_movemask_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&text[count])));
+        bits != 0) {
+      return count + std::countr_zero(bits);
+    }
+  }
+  while (count < text.size() && absl::ascii_isascii(text[count])) {
+    ++count;
+  }
+  return count;
 }
 
 }  // namespace
@@ -65,7 +83,8 @@ std::string_view trim_white_space(std::string_view text) {
 }
 
 bool is_valid_utf8(std::string_view text) {
-  while (!text.empty()) {
+  for (text.remove_prefix(count_ascii_bytes(text)); !text.empty();
+       text.remove_prefix(count_ascii_bytes(text))) {
     if (consume_code_point(text) == kInvalidCodePoint) {
       return false;
     }
