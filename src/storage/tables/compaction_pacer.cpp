@@ -10,14 +10,16 @@ namespace {
 constexpr auto kBacklogCheckInterval = std::chrono::milliseconds(250);
 // Half of what compute_write_delay() tolerates.
 constexpr uint64_t kMaxPacedBacklogBytes = uint64_t{768} << 20;
-// RocksDB delays all writes at 20.
-constexpr size_t kMaxPacedLevelZeroFileCount = 10;
+// Below the number of files in a table's level 0 at which RocksDB delays all writes.
+constexpr size_t kLevelZeroFileMargin = 10;
 
 bool are_compactions_overdue(const Tables& tables) {
   for (uint32_t index = 0; index < kTableCount; ++index) {
     rocksdb::ColumnFamilyMetaData metadata;
     tables.get_database().GetColumnFamilyMetaData(tables.get_family(Table{index}), &metadata);
-    if (metadata.levels.front().files.size() > kMaxPacedLevelZeroFileCount) {
+    const size_t slowdown_count =
+        tables.get_database().GetOptions(tables.get_family(Table{index})).level0_slowdown_writes_trigger;
+    if (metadata.levels.front().files.size() + kLevelZeroFileMargin > slowdown_count) {
       return true;
     }
   }

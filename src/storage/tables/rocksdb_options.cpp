@@ -101,7 +101,10 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   if (table == Table::kIds) {
     // RocksDB deletes no file that is newer than the oldest running compaction. Merging whole runs of IDs
     // would rewrite them less often, but takes minutes, in which a load leaves gigabytes of obsolete files.
-    options.level0_file_num_compaction_trigger = 6;
+    // Each compaction of level 0 rewrites the whole base level, so it waits for many flushes.
+    options.level0_file_num_compaction_trigger = 12;
+    options.level0_slowdown_writes_trigger = 26;
+    options.level0_stop_writes_trigger = 42;
     options.max_bytes_for_level_base = 24 * kMebibyte;
     options.max_bytes_for_level_multiplier = 5;
     options.target_file_size_base = 2 * kMebibyte;
