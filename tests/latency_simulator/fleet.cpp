@@ -10,6 +10,7 @@ constexpr uint32_t kFaultyIndex = 1;
 constexpr double kBurstWritesPerS = 3500;
 constexpr Seconds kFailureTimeout = 1500ms;
 constexpr Seconds kHeartbeatDelay = 20ms;
+constexpr Seconds kHeartbeatInterval = 200ms;
 
 }  // namespace
 
@@ -49,10 +50,27 @@ void Fleet::publish_routes() {
   is_publication_scheduled_ = false;
   routes_.shard_map = ShardMap(routes_.shards.size());
   routes_.summarize_shards();
-  const auto routes = std::make_shared<const RouteTable>(routes_);
+  const bool is_first = !std::exchange(published_routes_, std::make_shared<const RouteTable>(routes_));
   for (const std::unique_ptr<GatewayModel>& gateway : gateways_) {
-    gateway->set_routes(routes);
+    const bool has_heartbeats = scenario_.drift_spread > Seconds::zero();
+    if (is_first || !has_heartbeats) {
+      gateway->set_routes(published_routes_);
+    }
+    if (is_first && has_heartbeats) {
+      schedule_heartbeat(*gateway, kHeartbeatInterval * draw_uniform(simulation_.get_random()));
+    }
   }
+}
+
+void Fleet::schedule_heartbeat(GatewayModel& gateway, Seconds delay) {
+  simulation_.schedule_after(delay, [this, &gateway] {
+    gateway.set_routes(published_routes_);
+    schedule_heartbeat(gateway, kHeartbeatInterval);
+  });
+}
+
+void Fleet::request_routes(GatewayModel& gateway) {
+  simulation_.schedule_after(kHeartbeatDelay, [this, &gateway] { gateway.set_routes(published_routes_); });
 }
 
 void Fleet::record_write(ShardId shard) {
@@ -79,31 +97,41 @@ void Fleet::evict_after_timeout(uint32_t node) {
   });
 }
 
-void Fleet::set_repairing(ShardId shard, bool is_repairing, double core_count) {
+void Fleet::set_repairing(ShardId shard, uint32_t node, bool is_repairing, double core_count) {
   ShardRoute& route = routes_.shards[to_underlying(shard)];
-  route.verified_replicas = 0;
-  route.expected_exclusion = is_repairing ? std::optional(proto::EXCLUSION_REPAIRING) : std::nullopt;
-  for (const uint32_t node : route.replica_nodes) {
-    Machine& machine = nodes_[node].get_machine();
-    machine.add_background_cores(is_repairing ? core_count : -core_count);
-    route.verified_replicas |= !is_repairing && machine.is_running() ? route.get_replica_bit(node) : 0;
-  }
+  Machine& machine = nodes_[node].get_machine();
+  nodes_[node].set_repairing(shard, is_repairing);
+  machine.add_background_cores(is_repairing ? core_count : -core_count);
+  route.verified_replicas &= ~route.get_replica_bit(node);
+  route.verified_replicas |= !is_repairing && machine.is_running() ? route.get_replica_bit(node) : 0;
+  route.expected_exclusion =
+      is_repairing && route.verified_replicas == 0 ? std::optional(proto::EXCLUSION_REPAIRING) : std::nullopt;
+  route.is_returning = std::ranges::count(scenario_.faults, Fault::kReturn) != 0 &&
+                       std::has_single_bit(route.verified_replicas);
   if (!std::exchange(is_publication_scheduled_, true)) {
     simulation_.schedule_after(kHeartbeatDelay, [this] { publish_routes(); });
   }
 }
 
 // The repair takes the share of each node's cores that the shard's searches no longer need.
-void Fleet::drift_shard(ShardId shard) {
+void Fleet::drift_shard(ShardId shard, size_t repaired_replica_count) {
   const double core_count = static_cast<double>(scenario_.node_core_count * scenario_.node_count) /
                             (scenario_.shard_count * kReplicaCount);
   drifted_shards_.insert(shard);
-  repairing_shards_.insert(shard);
-  set_repairing(shard, true, core_count);
-  simulation_.schedule_after(scenario_.repair_cost / core_count, [this, shard, core_count] {
-    repairing_shards_.erase(shard);
-    set_repairing(shard, false, core_count);
-  });
+  for (const uint32_t node :
+       std::span(routes_.get_route(shard).replica_nodes).subspan(repaired_replica_count)) {
+    const auto drift_replica = [=, this] {
+      set_repairing(shard, node, true, core_count);
+      simulation_.schedule_after(scenario_.repair_cost / core_count,
+                                 [=, this] { set_repairing(shard, node, false, core_count); });
+    };
+    if (scenario_.drift_spread == Seconds::zero() || repaired_replica_count > 0) {
+      drift_replica();
+    } else {
+      simulation_.schedule_after(scenario_.drift_spread * draw_uniform(simulation_.get_random()),
+                                 drift_replica);
+    }
+  }
 }
 
 void Fleet::inject_fault(Fault fault) {
@@ -136,9 +164,10 @@ void Fleet::inject_fault(Fault fault) {
       gateways_[kFaultyIndex]->get_machine().scale_speed(0.5);
       break;
     case Fault::kStorm:
+    case Fault::kReturn:
       // Consecutive shards are in different groups of nodes.
       for (uint32_t shard = 0; shard < scenario_.drifted_shard_count; ++shard) {
-        drift_shard(ShardId{shard});
+        drift_shard(ShardId{shard}, fault == Fault::kReturn ? 1 : 0);
       }
       break;
   }

@@ -33,27 +33,29 @@ class Fleet {
   // The first write after a node's loss activates the shard's eviction.
   void record_write(ShardId shard);
   FloorModel& get_floors() { return floors_; }
-  bool is_repairing(ShardId shard) const { return repairing_shards_.contains(shard); }
+  // The gateway gets the routes before its next heartbeat.
+  void request_routes(GatewayModel& gateway);
   bool has_drifted(ShardId shard) const { return drifted_shards_.contains(shard); }
 
  private:
   void place_replicas();
   void publish_routes();
+  void schedule_heartbeat(GatewayModel& gateway, Seconds delay);
   void evict_after_timeout(uint32_t node);
-  void drift_shard(ShardId shard);
-  void set_repairing(ShardId shard, bool is_repairing, double core_count);
+  void drift_shard(ShardId shard, size_t repaired_replica_count);
+  void set_repairing(ShardId shard, uint32_t node, bool is_repairing, double core_count);
 
   Scenario scenario_;
   Simulation simulation_;
   Corpus corpus_;
   Recorder recorder_;
   RouteTable routes_;
+  RouteTablePointer published_routes_;
   FloorModel floors_{simulation_, scenario_.shard_count};
   std::map<ShardId, Seconds> pending_evictions_;  // With the time at which the controller issues each.
   bool is_publication_scheduled_ = false;
   std::deque<NodeModel> nodes_;
   std::vector<std::unique_ptr<GatewayModel>> gateways_;
-  std::set<ShardId> repairing_shards_;
   std::set<ShardId> drifted_shards_;
 };
 

@@ -38,11 +38,15 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
   CLI::App& command = *app.add_subcommand(
       name, fmt::format("Simulate {} shards on {} nodes", defaults.shard_count, defaults.node_count));
   const auto scenario = std::make_shared<Scenario>(defaults);
-  const std::map<std::string, Fault> faults{
-      {"write-burst", Fault::kWriteBurst},   {"lost-node", Fault::kLostNode},
-      {"lost-zone", Fault::kLostZone},       {"cut-off-node", Fault::kCutOffNode},
-      {"slow-node", Fault::kSlowNode},       {"lost-gateway", Fault::kLostGateway},
-      {"slow-gateway", Fault::kSlowGateway}, {"storm", Fault::kStorm}};
+  const std::map<std::string, Fault> faults{{"write-burst", Fault::kWriteBurst},
+                                            {"lost-node", Fault::kLostNode},
+                                            {"lost-zone", Fault::kLostZone},
+                                            {"cut-off-node", Fault::kCutOffNode},
+                                            {"slow-node", Fault::kSlowNode},
+                                            {"lost-gateway", Fault::kLostGateway},
+                                            {"slow-gateway", Fault::kSlowGateway},
+                                            {"storm", Fault::kStorm},
+                                            {"return", Fault::kReturn}};
   command.add_option("--fault", scenario->faults, "Begins after a tenth of the duration")
       ->transform(CLI::CheckedTransformer(faults));
   command.add_option("--rate", scenario->traffic.searches_per_s, "Searches per second")
@@ -56,6 +60,7 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
           },
           "Of the network path, and again of the thread that sends or receives")
       ->check(CLI::NonNegativeNumber);
+  command.add_option("--drifted-shards", scenario->drifted_shard_count, "Of the faults storm and return");
   command.add_option("--nodes", scenario->node_count, "All nodes")->check(CLI::Range(3, 100000));
   const std::map<std::string, Balancing> balancings{{"random", Balancing::kRandom},
                                                     {"fewest-open", Balancing::kFewestOpen},

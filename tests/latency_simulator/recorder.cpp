@@ -64,6 +64,14 @@ std::string Recorder::format_details(Seconds duration) const {
                         std::reduce(samples.begin(), samples.end()) / samples.size() / 1ms,
                         compute_quantile_ms(samples, 0.99));
   }
+  text += "\n  p99 of each tenth of the answers:";
+  for (size_t index = 0; index < 10; ++index) {
+    const auto find_boundary = [&](size_t tenth_count) {
+      return latencies.begin() + static_cast<ptrdiff_t>(tenth_count * latencies.size() / 10);
+    };
+    text +=
+        fmt::format(" {:.0f}", compute_quantile_ms({find_boundary(index), find_boundary(index + 1)}, 0.99));
+  }
   return text + fmt::format(
                     "\n  scans/s={:.0f} updates/s={:.0f} fetches/s={:.0f} texts/s={:.0f} repetitions={} "
                     "retried={:.1f}% "

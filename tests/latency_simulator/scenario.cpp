@@ -56,7 +56,21 @@ std::map<std::string, Scenario> create_scenarios() {
   oversubscribed.balancing = Balancing::kByLatency;
   oversubscribed.gateway_contentions = {8, 6, 5, 2, 2, 1.5, 1, 0.5};
   oversubscribed.scan_costs.query /= 3;
+  // 96 nodes at full size: the hosts also stop machines for longer, and a node's shards share layouts.
+  Scenario contended_fleet = oversubscribed;
+  contended_fleet.has_floors = true;
+  contended_fleet.gateway_count = 12;
+  contended_fleet.gateway_core_count = 6;
+  contended_fleet.gateway_contentions.clear();
+  contended_fleet.environment.mean_stall_interval = 150ms;
+  contended_fleet.environment.mean_stall_duration = 6ms;
+  contended_fleet.environment.stall_sigma = 1.2;
+  contended_fleet.environment.contention_sigma = 0.8;
+  contended_fleet.scan_costs.query = 160us;
+  contended_fleet.scan_costs.min_shard_count = 6;
+  contended_fleet.drift_spread = 300ms;
   return {{"slice", slice},
+          {"contended-fleet", contended_fleet},
           {"width", width},
           {"measured", measured},
           {"fleet", fleet},

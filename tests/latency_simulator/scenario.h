@@ -18,6 +18,7 @@ enum class Fault : uint8_t {
   kLostGateway,
   kSlowGateway,
   kStorm,
+  kReturn,  // The shards of a storm have one repaired replica each.
 };
 
 // How a client chooses the gateway of a search.
@@ -57,6 +58,9 @@ struct Scenario {
   std::vector<Fault> faults;  // They begin after a tenth of the duration.
   uint32_t drifted_shard_count = 30;
   Seconds repair_cost = 35s;  // For each replica.
+  // If it is not zero, each replica notices its drift within this time, and gateways learn of that by their
+  // heartbeats.
+  Seconds drift_spread{};
 };
 
 // Returns the predefined clusters by name.

@@ -78,6 +78,11 @@ void GatewayModel::start_search(QueryPointer query, OutcomeCallback on_finished)
           admission_.release(now, now - start_time,
                              is_busy() ? Duration::zero() : now - start_time - times.node);
           fleet_.get_recorder().record_stages(times);
+          if (std::ranges::any_of(result->answer.excluded, [&](const ShardExclusion& exclusion) {
+                return !routes_->get_route(exclusion.shard).expected_exclusion;
+              })) {
+            fleet_.request_routes(*this);
+          }
         } else {
           admission_.release(now, std::nullopt);
         }

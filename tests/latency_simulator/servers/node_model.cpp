@@ -22,8 +22,16 @@ NodeModel::NodeModel(Fleet& fleet)
       fleet_(fleet),
       engine_(fleet.get_simulation(), get_machine(), fleet.get_scenario().scan_costs) {}
 
+void NodeModel::set_repairing(ShardId shard, bool is_repairing) {
+  if (is_repairing) {
+    repairing_shards_.insert(shard);
+  } else {
+    repairing_shards_.erase(shard);
+  }
+}
+
 std::optional<proto::ExclusionReason> NodeModel::find_exclusion(ShardId shard) const {
-  if (fleet_.is_repairing(shard)) {
+  if (repairing_shards_.contains(shard)) {
     return proto::EXCLUSION_REPAIRING;
   }
   if (fence_stall_start_time_ && fleet_.get_simulation().get_time() - *fence_stall_start_time_ >

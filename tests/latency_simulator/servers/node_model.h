@@ -1,6 +1,8 @@
 // A node: read fences, scans, text reads and the replication of writes.
 #pragma once
 
+#include <set>
+
 #include "latency_simulator/servers/scan_model.h"
 #include "proto/epoch_floor.pb.h"
 
@@ -19,6 +21,7 @@ class NodeModel : public ScanServer {
 
   // The node then reaches only the gateways.
   void cut_peer_links() { has_peer_links_ = false; }
+  void set_repairing(ShardId shard, bool is_repairing);
 
  private:
   struct Scan {
@@ -44,6 +47,7 @@ class NodeModel : public ScanServer {
   void replicate_stage(ShardId shard, size_t size_bytes, Seconds duration, std::function<void()> on_finished);
 
   Fleet& fleet_;
+  std::set<ShardId> repairing_shards_;
   ScanModel engine_;
   bool has_peer_links_ = true;
   NodeModel* fastest_peer_ = nullptr;

@@ -31,7 +31,7 @@ Seconds ScanModel::compute_query_cost(const Submission& submission, uint32_t que
   const double shard_k =
       (plan.limits.max_document_count == 0 ? plan.limits.k : plan.limits.max_document_count) /
       static_cast<double>(submission.shards.size());
-  return costs_.query * query.cost_factor * submission.shards.size() *
+  return costs_.query * query.cost_factor * std::max(submission.shards.size(), costs_.min_shard_count) *
          (submission.call->get_max_distance(query_index) != UINT32_MAX
               ? costs_.threshold_factor
               : std::pow(shard_k / 10, costs_.k_exponent));

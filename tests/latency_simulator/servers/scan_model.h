@@ -18,6 +18,7 @@ struct ScanCosts {
   double cost_sigma = 0;               // Of the logarithm of a query's cost.
   double k_exponent = 0;               // A query's cost grows with this power of k.
   double threshold_factor = 1;         // Replaces that growth if the query has a threshold.
+  size_t min_shard_count = 0;          // A query of fewer shards costs as much, because they share a layout.
 };
 
 class ScanModel {
