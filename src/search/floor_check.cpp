@@ -10,6 +10,8 @@ namespace {
 
 // A search waits for the floors for its remaining time divided by this, which leaves the rest to its fences.
 constexpr int kDeadlineDivisor = 4;
+// At this interval, a node of the floor shard gets about as many reads as any node gets scans.
+constexpr Duration kReadIntervalPerNode = std::chrono::microseconds(100);
 
 // In one epoch of the floor shard, floors only rise.
 bool is_superseded(const proto::EpochFloorVersion& known, const proto::EpochFloorVersion& current) {
@@ -33,6 +35,13 @@ std::vector<ShardId> list_raised_shards(const proto::ReadFloorsResponse& used,
 
 Duration FloorCheck::get_timeout(TimePoint now, const SearchJob& job) const {
   return std::min(2 * objective_.get_stall_timeout(), (job.deadline - now) / kDeadlineDivisor);
+}
+
+// Every gateway asks the same few nodes. A read waits for a majority of them, and a scan for the slowest of
+// all groups, so in a wide cluster a read that leaves one round trip later still returns first.
+Duration FloorCheck::get_min_read_interval() const {
+  return std::min<Duration>({read_latency_.value_or(Duration::zero()), objective_.get_step_timeout(),
+                             kReadIntervalPerNode * routes_->nodes.size()});
 }
 
 EpochFloorsPointer FloorCheck::select_floors(TimePoint now, const SearchJob& job) {
@@ -104,8 +113,11 @@ FloorActions FloorCheck::poll(TimePoint now, bool has_sent_scans) {
   }
   const bool has_new_search =
       !searches_.empty() && to_underlying(searches_.rbegin()->second.first_read) > read_count_;
+  if (has_sent_scans && has_new_search) {
+    retry_time_ = std::min(retry_time_, last_send_time_ + get_min_read_interval());
+  }
   const bool is_probe_due = needs_probe_ && now - last_send_time_ >= objective_.get_stall_timeout();
-  if ((has_sent_scans && (has_new_search || is_probe_due)) || now >= retry_time_) {
+  if ((has_sent_scans && is_probe_due) || now >= retry_time_) {
     send_read(now, actions);
   }
   actions.verdicts = std::exchange(verdicts_, {});

@@ -50,7 +50,7 @@ class FloorCheck {
   void add_search(TimePoint now, SearchId search, const SearchJob& job);
   void receive_floors(TimePoint now, FloorReadId read, Result<proto::ReadFloorsResponse> response);
 
-  // The searches of a batch share one read, which leaves with their scans.
+  // The searches of a batch share one read, which leaves with their scans or up to one round trip later.
   [[nodiscard]] FloorActions poll(TimePoint now, bool has_sent_scans);
   TimePoint get_wakeup_time() const;
 
@@ -68,6 +68,7 @@ class FloorCheck {
   };
 
   Duration get_timeout(TimePoint now, const SearchJob& job) const;
+  Duration get_min_read_interval() const;
   void finish_read(TimePoint now, FloorReadId read_id, const Read& read, proto::ReadFloorsResponse response);
   void send_read(TimePoint now, FloorActions& actions);
   void expire_searches(TimePoint now);

@@ -76,6 +76,32 @@ TEST_F(FloorCheckTest, earlier_read_does_not_confirm_a_search) {
   EXPECT_THAT(check_.poll(now_, false).verdicts, ElementsAre(std::pair(SearchId{2}, FloorVerdict::kChanged)));
 }
 
+TEST_F(FloorCheckTest, batches_of_a_wide_cluster_share_a_read_for_one_round_trip) {
+  const FloorReadId first_read = start_search(1).read;
+  now_ += 5ms;
+  check_.receive_floors(now_, first_read, make_floors(1, 5));
+  auto wide_routes = std::make_shared<RouteTable>(*routes_);
+  wide_routes->nodes.resize(96);
+  const auto send_batch = [&](uint64_t number) {
+    SearchJob job{.deadline = now_ + 1s, .routes = wide_routes};
+    job.epoch_floors = check_.select_floors(now_, job);
+    check_.add_search(now_, SearchId{number}, job);
+    return check_.poll(now_, true).read;
+  };
+  const TimePoint start_time = now_;
+  const FloorReadId second_read = send_batch(2).value().read;
+  for (const uint64_t number : {3, 4}) {
+    now_ += 2ms;
+    EXPECT_FALSE(send_batch(number));
+  }
+  const FloorReadId shared_read = poll_at_wakeup().read.value().read;
+  EXPECT_EQ(now_ - start_time, 5ms);
+  check_.receive_floors(now_, second_read, make_floors(1, 5));
+  EXPECT_THAT(check_.poll(now_, false).verdicts, ElementsAre(std::pair(SearchId{2}, FloorVerdict::kValid)));
+  check_.receive_floors(now_, shared_read, make_floors(1, 5));
+  EXPECT_EQ(check_.poll(now_, false).verdicts.size(), 2);
+}
+
 TEST_F(FloorCheckTest, unanswered_read_is_retried_and_then_the_search_falls_back_to_fences) {
   const TimePoint start_time = now_;
   start_search(1);
