@@ -65,6 +65,9 @@ BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJo
     if (route.is_returning) {
       result.deferred_sets.push_back(
           {set, avoided_replicas | route.get_unverified_replicas(), proto::EXCLUSION_REPAIRING});
+      if (avoided_replicas == 0) {
+        candidates.push_back({set, route.verified_replicas});
+      }
     } else if (avoided_replicas == 0 && !route.is_reported_unverified() &&
                route.has_majority_without(skipped_replicas)) {
       candidates.push_back({set, route.get_candidates(0)});

@@ -13,6 +13,7 @@ struct BatchTargets {
     ShardList shards;  // Of those sets.
   };
   // A shard that is likely to be excluded gets separate requests, so that its refusals wait for no scan.
+  // A returning shard is also in a target.
   struct DeferredSet {
     ShardSetId set{};
     ReplicaMask skipped_replicas = 0;
@@ -22,7 +23,7 @@ struct BatchTargets {
 
   std::vector<Target> targets;
   std::vector<DeferredSet> deferred_sets;
-  std::shared_ptr<const ShardSetList> all_sets;  // Those of the two lists above.
+  std::shared_ptr<const ShardSetList> all_sets;  // Those of the two lists above, each once.
 };
 
 BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJob& job, size_t query_count);

@@ -31,6 +31,7 @@ void PeerLoad::record_latency(TimePoint now, const Request& request, size_t unit
   const double request_share = static_cast<double>(unit_count) / static_cast<double>(request.unit_count);
   const double weight = request_share * std::max(kRequestWeight, 1 - compute_decay(now));
   latency_ns_.add_sample(static_cast<double>((now - request.send_time).count()), weight);
+  peak_latency_ = std::max(get_peak_latency(now), now - request.send_time);
   concurrent_unit_count_.add_sample(static_cast<double>(request.concurrent_unit_count), weight);
   last_sample_time_ = now;
 }
@@ -58,6 +59,10 @@ void PeerLoad::record_own_stall(TimePoint now, Duration duration) {
 
 double PeerLoad::compute_decay(TimePoint now) const {
   return std::exp2(std::chrono::duration<double>(last_sample_time_ - now) / objective_.get_failure_timeout());
+}
+
+Duration PeerLoad::get_peak_latency(TimePoint now) const {
+  return std::chrono::duration_cast<Duration>(peak_latency_ * compute_decay(now));
 }
 
 Duration PeerLoad::get_silence(TimePoint now) const {

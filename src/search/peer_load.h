@@ -46,6 +46,8 @@ class PeerLoad {
   void record_own_stall(TimePoint now, Duration duration);
 
   Duration get_mean_latency() const { return Duration(std::llround(latency_ns_.get_value())); }
+  // Returns the highest recent latency. Each counts half after the failure timeout.
+  Duration get_peak_latency(TimePoint now) const;
   // Returns Duration::max() before the first reply.
   Duration get_last_node_time() const { return last_node_time_; }
   // Returns the recent mean, or more if the peer is silent or has failed.
@@ -78,6 +80,7 @@ class PeerLoad {
   const LatencyObjective objective_;
   MovingAverage latency_ns_;
   MovingAverage concurrent_unit_count_;
+  Duration peak_latency_{};  // At last_sample_time_.
   Duration last_node_time_ = Duration::max();
   size_t open_unit_count_ = 0;
   size_t open_request_count_ = 0;

@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kMaxCachedTableCount = 8;
 constexpr int kConfirmedRefusalFactor = 3;
+// Shards join a request that has at least this many times as many. They add little to its work, whereas a
+// request of their own would cost two messages and visit the same layouts.
+constexpr size_t kMinJoinedRequestRatio = 2;
 
 using NodeSet = absl::InlinedVector<uint32_t, 8>;
 using LoadList = absl::InlinedVector<const PeerLoad*, 8>;
@@ -18,6 +21,7 @@ using LoadList = absl::InlinedVector<const PeerLoad*, 8>;
 struct CandidateGroup {
   NodeSet nodes;
   ShardSetList sets;
+  size_t shard_count = 0;
 };
 
 NodeSet list_nodes(const RouteTable& routes, ShardCandidates candidates) {
@@ -31,7 +35,8 @@ NodeSet list_nodes(const RouteTable& routes, ShardCandidates candidates) {
   return nodes;
 }
 
-// Returns the groups of sets with equal candidates. Those with the least choice come first.
+// Returns the groups of sets with equal candidates. Those without a choice come first, and then the
+// largest.
 std::vector<CandidateGroup> group_sets(const RouteTable& routes, std::span<const ShardCandidates> sets) {
   std::vector<CandidateGroup> groups;
   absl::flat_hash_map<NodeSet, size_t> group_indexes(sets.size());
@@ -41,8 +46,11 @@ std::vector<CandidateGroup> group_sets(const RouteTable& routes, std::span<const
       groups.push_back({entry->first});
     }
     groups[entry->second].sets.push_back(candidates.set);
+    groups[entry->second].shard_count += routes.get_shards(candidates.set).size();
   }
-  std::ranges::stable_sort(groups, {}, [](const CandidateGroup& group) { return group.nodes.size(); });
+  std::ranges::stable_sort(groups, std::greater(), [](const CandidateGroup& group) {
+    return std::pair(group.nodes.size() == 1, group.shard_count);
+  });
   return groups;
 }
 
@@ -66,15 +74,17 @@ std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const R
     preferred_sets.push_back(prefer_accepting_replicas(now, routes, candidates));
   }
   std::map<uint32_t, ShardSetList> assigned_sets;
-  const auto select_by_latency = [&](const CandidateGroup& group, const LoadList& loads) {
+  const auto select_node = [&](const CandidateGroup& group, const LoadList& loads) {
     const double usual_unit_count = find_usual_unit_count(loads);
     absl::InlinedVector<Duration, 8> latencies;
     for (const uint32_t node : group.nodes) {
       const auto entry = assigned_sets.find(node);
-      const size_t shard_count = routes.count_shards(group.sets) +
-                                 (entry == assigned_sets.end() ? 0 : routes.count_shards(entry->second));
-      latencies.push_back(
-          loads[latencies.size()]->estimate_latency(now, shard_count * query_count, usual_unit_count));
+      const size_t assigned_count = entry == assigned_sets.end() ? 0 : routes.count_shards(entry->second);
+      if (assigned_count >= kMinJoinedRequestRatio * group.shard_count) {
+        return latencies.size();
+      }
+      latencies.push_back(loads[latencies.size()]->estimate_latency(
+          now, (group.shard_count + assigned_count) * query_count, usual_unit_count));
     }
     return static_cast<size_t>(std::ranges::min_element(latencies) - latencies.begin());
   };
@@ -83,7 +93,7 @@ std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const R
     for (const uint32_t node : group.nodes) {
       loads.push_back(&check_node(now, routes, node));
     }
-    const size_t index = select_by_latency(group, loads);
+    const size_t index = select_node(group, loads);
     ShardSetList& node_sets = assigned_sets[group.nodes[index]];
     node_sets.insert(node_sets.end(), group.sets.begin(), group.sets.end());
   }

@@ -16,6 +16,9 @@ constexpr double kUrgentBudgetFactor = 4;
 constexpr double kStragglerRatio = 1.5;
 // A search waits for a returning shard for at least this share of the latency objective.
 constexpr double kMinReturnWaitShare = 0.7;
+// A search that expects no exclusion waits this many times the peak latency of the other nodes.
+constexpr int kReturnPeakFactor = 3;
+constexpr int kMaxReturnWaitFactor = 6;  // Of the objective.
 
 // Returns tokens. A request costs a message and a pass, however few shards of a group it names.
 double compute_request_cost(const Round& round, std::span<const ShardSetId> sets) {
@@ -67,7 +70,8 @@ ShardSetList RetryPolicy::select_hedged_sets(TimePoint now, Round& round, const 
     const ShardSearchState& state = round.coverage.get_state(set);
     const bool has_lost_hedge = state.request_count == 1 && !state.needs_request &&
                                 routes.get_route(set).get_candidates(state.tried_replicas) != 0;
-    if (state.is_open && (!request.is_hedged || has_lost_hedge)) {
+    const bool has_sole_replica = round.kind == RoundKind::kScan && routes.get_route(set).is_returning;
+    if (state.is_open && !has_sole_replica && (!request.is_hedged || has_lost_hedge)) {
       sets.push_back(set);
     }
   }
@@ -160,10 +164,8 @@ bool RetryPolicy::should_stop_waiting(TimePoint now, Round& round, ShardSetId se
     return true;
   }
   if (route.is_returning) {
-    const Duration age = now - round.start_time;
     return round.coverage.get_state(set).reason == proto::EXCLUSION_OVERLOADED ||
-           (round.median_latency && age >= kMinReturnWaitShare * objective_.latency &&
-            age >= get_min_hedge_delay() + kStragglerRatio * *round.median_latency);
+           is_returning_shard_late(now, round, set);
   }
   // The controller and a majority agree, so the last replica will probably refuse too, and no hedge can
   // replace it.
@@ -178,6 +180,34 @@ bool RetryPolicy::should_stop_waiting(TimePoint now, Round& round, ShardSetId se
   return route.get_candidates(refusals | chooser_.find_replicas(now, routes, set, &PeerLoad::is_stalled)) ==
              0 &&
          lacks_healthy_majority(now, round, set);
+}
+
+bool RetryPolicy::is_returning_shard_late(TimePoint now, const Round& round, ShardSetId set) {
+  if (!round.median_latency) {
+    return false;
+  }
+  const Duration age = now - round.start_time;
+  const auto min_wait = std::max(kMinReturnWaitShare * objective_.latency,
+                                 get_min_hedge_delay() + kStragglerRatio * *round.median_latency);
+  if (age < min_wait) {
+    return false;
+  }
+  const RouteTable& routes = round.get_routes();
+  const ShardRoute& route = routes.get_route(set);
+  const uint32_t replica_node = route.replica_nodes[std::countr_zero(route.verified_replicas)];
+  if (routes.searchable_shard_count < routes.all_shards->size() ||
+      age >= kMaxReturnWaitFactor * objective_.latency ||
+      chooser_.get_load(routes, replica_node).get_mean_latency() >= objective_.latency) {
+    return true;
+  }
+  // The replica is usually fast, so its host has probably stalled, as the others do.
+  for (uint32_t node = 0; node < routes.nodes.size(); ++node) {
+    if (node != replica_node &&
+        age < kReturnPeakFactor * chooser_.get_load(routes, node).get_peak_latency(now)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 // Lateness is no evidence. See journal/shard-exclusion.md.

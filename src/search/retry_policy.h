@@ -39,6 +39,7 @@ class RetryPolicy {
   // Returns the latency that is expected of the shard's next replica, or zero if that does not matter.
   Duration estimate_alternative(TimePoint now, Round& round, const OpenRequest& request, ShardSetId set);
   bool should_stop_waiting(TimePoint now, Round& round, ShardSetId set);
+  bool is_returning_shard_late(TimePoint now, const Round& round, ShardSetId set);
   bool lacks_healthy_majority(TimePoint now, Round& round, ShardSetId set);
 
   const LatencyObjective objective_;

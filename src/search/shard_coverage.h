@@ -60,7 +60,7 @@ class ShardCoverage {
 
   // Marks an open set as needing a further request. This and the following methods take resolved sets.
   void watch_set(ShardSetId set);
-  // For a set that is in none of the first requests. It is never requested from skipped_replicas.
+  // Watches a set from before the first requests. It is never requested from skipped_replicas.
   void defer_set(ShardSetId set, ReplicaMask skipped_replicas, proto::ExclusionReason reason);
   // A reply that still arrives for the set counts.
   void close_set(ShardSetId set);

@@ -559,6 +559,44 @@ TEST_F(CoordinatorTest, the_first_repaired_replica_of_a_shard_neither_delays_nor
   }
 }
 
+TEST_F(CoordinatorTest, a_returning_shard_is_part_of_the_first_requests) {
+  routes->shards[0].verified_replicas = 1;
+  routes->shards[0].is_returning = true;
+  routes->summarize_shards();
+  run_searches(100);
+  EXPECT_EQ(count_full_answers(), 100);
+  EXPECT_EQ(retried_query_count, 0);
+}
+
+TEST_F(CoordinatorTest, a_full_answer_waits_for_a_returning_shard_as_long_as_other_nodes_stall) {
+  routes->shards[0].verified_replicas = 1;
+  routes->shards[0].is_returning = true;
+  const auto count_returning_exclusions = [&] {
+    routes->summarize_shards();
+    get_behavior = [&](const SendScan& scan, const ScanPlan& plan) {
+      const int query_number = std::stoi(plan.job->request->query);
+      const auto has_shard = [&](uint32_t number) {
+        return std::ranges::count(*scan.shards, ShardId{number}) != 0;
+      };
+      if (routes->shards[9].expected_exclusion && has_shard(9)) {
+        return QueryBehavior{1ms, {{ShardId{9}, proto::EXCLUSION_REPAIRING}}};
+      }
+      const bool is_stalled = (query_number == 10 && has_shard(6)) || (query_number == 150 && has_shard(0));
+      return QueryBehavior{is_stalled ? 70ms : 10ms};
+    };
+    run_searches(200);
+    return std::ranges::count_if(outcomes, [](const auto& entry) {
+      return std::ranges::count(entry.second.answer.value().excluded, ShardId{0}, &ShardExclusion::shard) !=
+             0;
+    });
+  };
+  EXPECT_EQ(count_returning_exclusions(), 0);
+  // The answer is partial anyway.
+  routes->shards[9].verified_replicas = 0;
+  routes->shards[9].expected_exclusion = proto::EXCLUSION_REPAIRING;
+  EXPECT_EQ(count_returning_exclusions(), 1);
+}
+
 TEST_F(CoordinatorTest, expected_exclusions_cause_no_repeated_scan) {
   for (size_t shard = 1; shard < routes->shards.size(); ++shard) {
     routes->shards[shard].expected_exclusion = proto::EXCLUSION_DRIFTED;

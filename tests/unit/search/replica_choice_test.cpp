@@ -55,6 +55,14 @@ TEST_F(ReplicaChoiceTest, spares_the_only_verified_replica_of_a_shard) {
   EXPECT_THAT(choose_shard_counts(chooser), ElementsAre(2, 1, 0, 3, 0, 0));
 }
 
+TEST_F(ReplicaChoiceTest, a_shard_with_fewer_replicas_joins_the_request_of_its_group) {
+  ReplicaChooser chooser({});
+  routes.shards[2].verified_replicas = 0b011;
+  routes.summarize_shards();
+  record_latencies(chooser, {31, 30, 32, 30, 40, 40});
+  EXPECT_THAT(choose_shard_counts(chooser), ElementsAre(0, 3, 0, 3, 0, 0));
+}
+
 TEST_F(ReplicaChoiceTest, shards_with_the_same_replicas_in_any_order_form_a_group) {
   routes.shards[0].verified_replicas = routes.shards[2].verified_replicas = 0b011;
   routes.shards[1] = {{2, 1, 0}, 0b110};
