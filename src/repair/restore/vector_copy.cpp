@@ -71,16 +71,18 @@ void VectorCopy::send_next_request() {
   }
 }
 
-std::vector<PassageRecord> VectorCopy::finish_copy() {
-  for (; has_open_request(); send_next_request()) {
-    // The call has a timeout, and its loop stops only after the workers.
-    const Result<proto::VectorCopyResponse> response = reply_.get();
-    donors_.record_reply(donor_address_, response);
-    if (response && !response->versions().empty()) {
-      store_matching_vectors(vectors_, *response, records_);
-    }
+bool VectorCopy::has_reply() const {
+  return reply_.wait_for(Duration::zero()) == std::future_status::ready;
+}
+
+void VectorCopy::receive_reply() {
+  // The call has a timeout, and its loop stops only after the workers.
+  const Result<proto::VectorCopyResponse> response = reply_.get();
+  donors_.record_reply(donor_address_, response);
+  if (response && !response->versions().empty()) {
+    store_matching_vectors(vectors_, *response, records_);
   }
-  return std::move(records_);
+  send_next_request();
 }
 
 bool DonorTable::should_ask_donor(const std::string& address, bool ranks_before_self) {

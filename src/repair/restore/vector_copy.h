@@ -35,9 +35,12 @@ class VectorCopy {
   VectorCopy(SpaceVectors& vectors, DonorTable& donors, std::vector<PassageRecord> records);
 
   bool has_open_request() const { return reply_.valid(); }
-  // Stores those of the peers' vectors that match their digests, and returns the other records. Blocks on the
-  // peers.
-  std::vector<PassageRecord> finish_copy();
+  // These two require an open request.
+  bool has_reply() const;
+  // Blocks until the reply, stores the vectors that match their digests, and may ask the next donor.
+  void receive_reply();
+  // Returns the records that no donor has supplied.
+  std::span<const PassageRecord> get_missing_records() const { return records_; }
 
  private:
   void send_next_request();

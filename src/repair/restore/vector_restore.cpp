@@ -11,10 +11,13 @@
 namespace driftless {
 namespace {
 
-// A step opens this many ranges before it waits for a donor, so that its work covers the round trips.
-constexpr size_t kMaxOpenRangeCount = 6;
-// A large restore without a drift claims and releases that many at once, because each access to the tracker
+// While no donor has replied, a step starts further ranges. It waits only with this many open ones, or once
+// it has started the second number.
+constexpr size_t kMaxOpenRangeCount = 8;
+constexpr size_t kMaxStepRangeCount = 24;
+// A large restore without a drift claims and releases this many at once, because each access to the tracker
 // waits for another thread's insertion into the index.
+constexpr size_t kBatchRangeCount = 6;
 constexpr uint64_t kMinBatchedVersionCount = 64 * VersionSet::kChunkSize;
 
 struct ClaimedRange {
@@ -46,10 +49,13 @@ class RangeRestorer {
   }
 
   bool is_waiting_for_donor() const { return copy_ && copy_->has_open_request(); }
+  // These two require is_waiting_for_donor().
+  bool has_reply() const { return copy_->has_reply(); }
+  void receive_reply() { copy_->receive_reply(); }
 
-  // Copies or embeds the remaining vectors. The caller has to release the range.
+  // Embeds the vectors that no donor has supplied. The caller has to release the range.
   FinishedRange finish_range() {
-    const Result<bool> is_restored = copy_ ? reembed(copy_->finish_copy()) : false;
+    const Result<bool> is_restored = copy_ ? reembed(copy_->get_missing_records()) : false;
     if (!is_restored) {
       vectors_.get_replica().report_source_damage(is_restored.error());
     } else if (*is_restored) {
@@ -190,7 +196,7 @@ std::vector<ClaimedRange> claim_ranges(SpaceVectors& vectors) {
   vectors.update_tracker([&](RepairTracker& tracker) {
     const bool is_batched =
         !tracker.needs_repair_grant() && tracker.get_pending().get_size() >= kMinBatchedVersionCount;
-    while (claims.size() < (is_batched ? kMaxOpenRangeCount : 1)) {
+    while (claims.size() < (is_batched ? kBatchRangeCount : 1)) {
       const std::optional<VersionRange> range =
           tracker.claim_pending(replica.may_repair(), Clock::now(), ranking);
       if (!range) {
@@ -218,24 +224,28 @@ void release_ranges(SpaceVectors& vectors, std::span<const FinishedRange> ranges
 bool run_restore_step(SpaceVectors& vectors, SourceComparison& comparison, DonorTable& donors) {
   std::list<RangeRestorer> waiting_restorers;
   std::vector<FinishedRange> finished_ranges;
+  const auto finish_unless_waiting = [&](std::list<RangeRestorer>::iterator restorer) {
+    if (!restorer->is_waiting_for_donor()) {
+      finished_ranges.push_back(restorer->finish_range());
+      waiting_restorers.erase(restorer);
+    }
+  };
+  bool may_claim = true;
   do {
-    const std::vector<ClaimedRange> claims = claim_ranges(vectors);
-    if (claims.empty()) {
-      break;
-    }
-    for (const auto& [range, versions] : claims) {
-      if (RangeRestorer& restorer =
-              waiting_restorers.emplace_back(vectors, comparison, donors, range, versions);
-          !restorer.is_waiting_for_donor()) {
-        finished_ranges.push_back(restorer.finish_range());
-        waiting_restorers.pop_back();
+    auto restorer = std::ranges::find_if(waiting_restorers, &RangeRestorer::has_reply);
+    if (restorer == waiting_restorers.end() && may_claim && waiting_restorers.size() < kMaxOpenRangeCount) {
+      const std::vector<ClaimedRange> claims = claim_ranges(vectors);
+      for (const auto& [range, versions] : claims) {
+        finish_unless_waiting(
+            waiting_restorers.emplace(waiting_restorers.end(), vectors, comparison, donors, range, versions));
       }
+      may_claim = !claims.empty() && waiting_restorers.size() + finished_ranges.size() < kMaxStepRangeCount;
+    } else {
+      restorer = restorer == waiting_restorers.end() ? waiting_restorers.begin() : restorer;
+      restorer->receive_reply();
+      finish_unless_waiting(restorer);
     }
-  } while (!waiting_restorers.empty() &&
-           waiting_restorers.size() + finished_ranges.size() < kMaxOpenRangeCount);
-  for (RangeRestorer& restorer : waiting_restorers) {
-    finished_ranges.push_back(restorer.finish_range());
-  }
+  } while (!waiting_restorers.empty());
   if (finished_ranges.empty()) {
     return false;
   }
