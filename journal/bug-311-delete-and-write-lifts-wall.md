@@ -17,10 +17,16 @@ A file with other bytes is exempt. The first version refused it too, which broke
 | Use the existing hash of all metadata | Any other change, such as a timestamp, would need the permission. |
 | Ask the gateway at each delete whether a wall hides the passage | A second round for each delete, and a delete by filter would have to log all walls. |
 
-A cluster cannot know the deletes from before its restore, its upgrade, or the first wall on a field. The known issues list that.
+A delete from before the first wall on a field, or from before the upgrade from 0.3.0 was finalized, has left no hash of that field. Since 0.3.0, each delete leaves the hash of all metadata, so a
+`strict` put, which `load` sends, must then repeat that. The rejected option above thus applies only where nothing better is known, and not to other clients.
+
+**What remains** are the deletes from before a restore, or before 0.3.0. Take two histories: a passage is exported, walled and deleted, or it never exists. A backup holds only passages, so both give the same
+backup and the same restored cluster. The export's line then equals that of a new passage, which must load. No rule can refuse one and accept the other, unless the line records a file, and those are refused.
+Backups could carry the hashes from now on, which is a new format and helps no existing backup. Refusing every new passage of a file that looks like an export would make `--allow-wall-removal` the
+normal way to load one, and that flag turns off all other checks.
 
 **Cost.** A later request that gives a deleted ID another value in a wall's field gets a 409, even if no wall hid the old one. Someone with a disk can test a
 guess of one field alone. Only clusters with walls do the extra work. With one wall, 2 shards and 3 cores of a busy machine, 40,000 bulk deletes of plain
 passages took 1.30 to 1.70 s instead of 0.89 to 1.44 s, and as many new puts 0.82 to 0.93 s instead of 0.66 to 1.09 s (four alternating runs each).
 
-**Tests.** `tests/security/test_wall_lifting.py`.
+**Tests.** `tests/security/test_wall_lifting.py`, and `test_export_revives_no_passage_that_was_deleted_before_its_wall`.

@@ -92,6 +92,14 @@ std::string merge_deleted_wall_values(std::string_view record, std::string_view 
   return encode_wall_entries(entries);
 }
 
+bool has_all_wall_fields(std::string_view record, const WallFields& fields) {
+  const std::set<uint64_t> entries = decode_wall_entries(record);
+  return !record.empty() && (!fields || std::ranges::all_of(*fields, [&](std::string_view folded_name) {
+    const uint64_t name_hash = hash_bytes(folded_name) & kNameHashMask;
+    return entries.lower_bound(name_hash) != entries.upper_bound(name_hash | ~kNameHashMask);
+  }));
+}
+
 bool repeats_deleted_wall_values(std::string_view record, const WallFields& fields,
                                  std::string_view routing_key, std::string_view metadata) {
   if (record.empty()) {

@@ -20,6 +20,9 @@ std::string hash_deleted_wall_values(const WallFields& fields, std::string_view 
 // Returns a record with the values of both, which have one routing key.
 std::string merge_deleted_wall_values(std::string_view record, std::string_view other_record);
 
+// Whether record is not empty, and has an entry for each of fields.
+bool has_all_wall_fields(std::string_view record, const WallFields& fields);
+
 // Whether metadata has each value of record whose field is still among fields, or is that of another file,
 // which has only the walls that it declares.
 bool repeats_deleted_wall_values(std::string_view record, const WallFields& fields,

@@ -1,15 +1,12 @@
-"""Backups and restores that omit or expose something."""
+"""Backups and restores that omit something."""
 
 import base64
 import os
 import random
-from email.message import EmailMessage
 
 import pytest
 from support.database_files import flip_bit
-from support.keys import connect, create_admin_key
 from support.repositories import DirectoryRepository
-from support.walls import create_key
 
 pytestmark = pytest.mark.xdist_group("backup_bugs")
 
@@ -35,22 +32,3 @@ def test_incremental_backup_reuses_no_damaged_object_of_a_large_shard(start_smal
     backup = repository.run_command(cluster, "backup", check=False)
     verification = repository.run_command(cluster, "backups", "verify", check=False)
     assert backup.returncode != 0 or verification.returncode == 0, verification.stderr
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 406: a bulk write does not read the e-mail"
-)
-def test_load_of_an_export_adds_no_attachment_outside_the_wall(start_small_cluster, tmp_path):
-    cluster, message, path = start_small_cluster(), EmailMessage(), tmp_path / "offer.eml"
-    message.set_content("The draft is attached.")
-    message.add_attachment("The price is 40 million.", filename="draft.txt")
-    path.write_bytes(message.as_bytes())
-    cluster.run_command("load", "--documents", path, "--metadata", "access=open")
-    cluster.run_command("backup", tmp_path / "export")
-    cluster.run_command("delete", "--filter", f"document={path}/draft.txt")
-    cluster.run_command("update", "--filter", f"document={path}", "--set", "access=restricted")
-    secret = create_admin_key(cluster.client, "root")
-    outsider = connect(cluster, create_key(connect(cluster, secret), "ann", deny={"access": ["restricted"]}))
-    files = (tmp_path / "export").glob("passages-*")
-    cluster.run_command("load", "--date-order", "keep", *files, "--api-key", secret, check=False)
-    assert outsider.count_passages() == 0

@@ -4,6 +4,7 @@
 #include "gateway/api/entity_tags.h"
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
+#include "gateway/backup/attachment_walls.h"
 #include "gateway/selection/change_audit.h"
 #include "gateway/write/bulk_plan.h"
 #include "gateway/write/bulk_write.h"
@@ -75,10 +76,16 @@ Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request
     co_return make_error_response(plan.error());
   }
   std::string().swap(request.http.body);
+  const Result<std::vector<uint64_t>> restricted_lines =
+      co_await restrict_attachment_puts(context, *plan, request.caller.wall_guard.get());
+  if (!restricted_lines) {
+    co_return make_error_response(restricted_lines.error());
+  }
   const std::vector<AuditedLine> lines = std::move(plan->audited_lines);
   co_return co_await await_callback<HttpResponse>([&](HttpResponder respond) {
     // Runs on a worker.
-    auto send_result = [&request, &lines, respond = std::move(respond)](const BulkResult& result) mutable {
+    auto send_result = [&, respond = std::move(respond)](BulkResult result) mutable {
+      describe_attachment_refusals(*restricted_lines, result);
       respond(make_json_response(format_reply(request, lines, result)));
     };
     write_bulk(context, std::move(*plan), make_client_connection(request), std::move(send_result));

@@ -2,16 +2,14 @@
 
 #include <set>
 
-#include "common/json.h"
 #include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
 #include "common/passages/stored_text.h"
+#include "gateway/backup/attachment_walls.h"
 #include "gateway/documents/document_states.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
 #include "replication/write_condition.h"
-#include "schema/document_source.h"
-#include "schema/passage.h"
 
 namespace driftless {
 namespace {
@@ -64,29 +62,6 @@ struct MissingDocument {
   std::vector<std::string> email_ids;  // See list_email_ids.
   bool lacks_end = false;  // Whether it has passages, and one of those mutations follows them all.
 };
-
-// Returns the IDs of the e-mails that contain an attachment, from the outermost one. An attachment whose ID
-// lacks its name, or that is nested deeper than kLastPassIndex, gets one empty ID, which no document has.
-std::vector<std::string> list_email_ids(std::string_view document_id, std::string_view metadata) {
-  if (metadata.find(kAttachmentField) == std::string_view::npos) {
-    return {};
-  }
-  const boost::json::value name = parse_metadata(metadata)[kAttachmentField];
-  if (!name.is_string()) {
-    return {};
-  }
-  const std::string suffix = '/' + std::string(name.get_string());
-  if (!document_id.ends_with(suffix) ||
-      std::cmp_greater(std::ranges::count(suffix, '/'), AttachmentRules::kLastPassIndex)) {
-    return {""};
-  }
-  std::vector<std::string> ids;
-  for (size_t end_offset = document_id.size() - suffix.size(); end_offset != std::string_view::npos;
-       end_offset = document_id.find('/', end_offset + 1)) {
-    ids.emplace_back(document_id.substr(0, end_offset));
-  }
-  return ids;
-}
 
 // Returns the documents that this pass may complete, and counts the missing passages of the others.
 std::vector<MissingDocument> list_missing_documents(const proto::RestoreBatch& restore,
@@ -158,15 +133,11 @@ Task<DocumentStates> read_email_states(const GatewayContext& context,
 bool may_leave_email_walls(const proto::WriteBatch& backup, const MissingDocument& document,
                            const std::string& email_id, const DocumentStates& emails, WallGuard& guard) {
   const auto email = emails.documents.find(email_id);
-  if (email == emails.documents.end() || email->second.metadata().empty() ||
-      email->second.has_more_metadata()) {
+  if (email == emails.documents.end() || email->second.metadata().empty()) {
     return true;
   }
   return std::ranges::any_of(document.indexes, [&](int index) {
-    const proto::Mutation& put = backup.mutations(index);
-    return std::ranges::any_of(email->second.metadata(), [&](const std::string& metadata) {
-      return !guard.check_replacement(put.id(), metadata, put.metadata());
-    });
+    return may_lift_email_wall(backup.mutations(index), email_id, email->second, guard);
   });
 }
 

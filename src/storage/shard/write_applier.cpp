@@ -11,6 +11,7 @@
 #include "replication/restore_state.h"
 #include "replication/split_state.h"
 #include "schema/schema_state.h"
+#include "storage/shard/deleted_metadata.h"
 #include "storage/shard/document_rows.h"
 #include "storage/shard/schema_rows.h"
 
@@ -412,6 +413,15 @@ Result<std::optional<Version>> WriteApplier::check_creation(int index, bool has_
     record = deleted_wall_rows_.find_document_record(location->document_id);
   }
   DRIFTLESS_RETURN_IF_ERROR(record);
+  // A delete from before a wall used its field has left only the hash of all metadata.
+  if (write_.wall_protection().is_strict() && !has_stored_document &&
+      !has_all_wall_fields(*record, wall_rules_.get_fields())) {
+    const Result<bool> differs = was_deleted_with_other_metadata(tables_, shard_, put.id(), put.metadata());
+    DRIFTLESS_RETURN_IF_ERROR(differs);
+    if (*differs) {
+      return kWallFieldOmittedVersion;
+    }
+  }
   if (repeats_deleted_wall_values(*record, wall_rules_.get_fields(), get_routing_key(put.id()),
                                   put.metadata())) {
     return std::nullopt;

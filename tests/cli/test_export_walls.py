@@ -1,0 +1,87 @@
+"""The load of an export adds nothing outside a wall that was set after the export."""
+
+import json
+from email.message import EmailMessage
+
+import pytest
+
+pytestmark = pytest.mark.xdist_group("export_walls")
+
+
+@pytest.fixture
+def mail_id(workspace, tmp_path):
+    """Load and export an e-mail that has inner.eml, which has terms.txt. The cluster remembers deleted IDs."""
+    inner, outer = EmailMessage(), EmailMessage()
+    inner.set_content("The terms are attached.")
+    inner.add_attachment("The price is 40 million.", filename="terms.txt")
+    outer.set_content("See below.")
+    outer.add_attachment(inner, filename="inner.eml")
+    document_id = f"{tmp_path.name}.eml"
+    workspace.write_file(document_id, outer.as_string())
+    workspace.load_files(document_id, access="open")
+    workspace.write_file("export.jsonl", workspace.run_command("list").stdout)
+    return document_id
+
+
+def delete_document(workspace, document_id):
+    workspace.run_command("delete", f"--filter=document={document_id}", "--confirm")
+
+
+def restrict_document(workspace, document_id):
+    workspace.run_command(
+        "update", f"--filter=document={document_id}", "--set=access=restricted", "--confirm"
+    )
+
+
+@pytest.mark.parametrize("is_mail_deleted", [False, True], ids=["stored", "deleted"])
+@pytest.mark.parametrize("suffix", ["", "/inner.eml"], ids=["outer", "inner"])
+def test_export_adds_no_attachment_outside_the_wall_of_its_email(workspace, mail_id, suffix, is_mail_deleted):
+    secret = workspace.create_key("read", access="restricted")
+    delete_document(workspace, f"{mail_id}/inner.eml/terms.txt")
+    restrict_document(workspace, mail_id + suffix)
+    if is_mail_deleted:
+        delete_document(workspace, mail_id + suffix)
+    result = workspace.run_command("load", "export.jsonl", check=False)
+    assert "40 million" not in workspace.run_command("list", api_key=secret).stdout
+    assert result.returncode == 1 and result.stderr.count("may hide its e-mail") == 1
+    workspace.run_command("load", "export.jsonl", "--allow-wall-removal")
+    assert workspace.count_passages(secret) == 3
+
+
+@pytest.mark.parametrize("deleted_count", [1, 2, 3])
+def test_export_undoes_the_delete_of_an_email_beside_walls(workspace, mail_id, deleted_count):
+    ids = [f"{mail_id}/inner.eml/terms.txt", f"{mail_id}/inner.eml", mail_id]
+    secret = workspace.create_key("read", access="restricted", document=mail_id)
+    for document_id in ids[:deleted_count]:
+        delete_document(workspace, document_id)
+    workspace.run_command("load", "export.jsonl")
+    assert sorted(workspace.list_documents()) == sorted(ids) and workspace.count_passages(secret) == 0
+
+
+def test_retry_of_an_added_attachment_succeeds_after_a_new_wall(workspace, mail_id):
+    workspace.create_key("read", access="restricted")
+    attachment_id = f"{mail_id}/inner.eml"
+    lines = list(workspace.admin.list_passages({"document": attachment_id}))
+    for is_retry in (False, True):
+        delete_document(workspace, attachment_id)
+        if is_retry:
+            restrict_document(workspace, mail_id)
+        response = workspace.admin.send_bulk(lines, {"Idempotency-Key": "attachment"})
+        assert response.expect_json()["errors"] == []
+    assert attachment_id not in workspace.list_documents()
+
+
+@pytest.mark.parametrize("has_other_wall", [False, True])
+def test_export_revives_no_passage_that_was_deleted_before_its_wall(workspace, has_other_wall):
+    ids = [f"{name}-{has_other_wall}" for name in ("bid", "notice")]
+    lines = [{"id": each, "text": "Terms.", "metadata": {"access": "open", "client": "acme"}} for each in ids]
+    workspace.admin.load_passages([*lines, lines[0] | {"id": "kept"}])
+    workspace.write_file("export.jsonl", "\n".join(map(json.dumps, lines)))
+    if has_other_wall:
+        workspace.create_key("read", client="globex")
+    workspace.admin.put_passage(ids[0], "Terms.", {"access": "restricted", "client": "acme"})
+    workspace.admin.load_passages([{"id": each, "delete": True} for each in ids])
+    workspace.create_key("read", access="restricted")
+    result = workspace.run_command("load", "export.jsonl", check=False)
+    assert [passage["id"] for passage in workspace.admin.list_passages()] == ["kept", ids[1]]
+    assert result.returncode == 1 and "--allow-wall-removal" in result.stderr
