@@ -17,7 +17,7 @@ The fixes of bugs 202 and 107 each added a refusal of a change's start that the 
 The survey fails in both states, so the change starts nowhere. A shard whose disks fill after the survey accepts the start, and only the steps wait. The status of a change needs a majority
 too, so that none is reported as finished from one disk.
 
-The limit of 32 running changes is a third refusal of that kind. Nobody has shown it on a cluster yet.
+The limit of 32 running changes is a third refusal of that kind. That is [bug 998](bug-998-change-limit-leaves-update-half-done.md).
 
 ## Cost
 

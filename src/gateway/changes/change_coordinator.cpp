@@ -15,7 +15,7 @@ using Progress = proto::FilterChangeProgress;
 
 constexpr uint32_t kListedMatchCount = 8192;
 constexpr size_t kMaxIntentBytes = size_t{1} << 20;
-constexpr std::chrono::milliseconds kSplitPollInterval{20};
+constexpr std::chrono::milliseconds kAdmissionPollInterval{20};
 
 }  // namespace
 
@@ -127,7 +127,7 @@ Task<Result<uint64_t>> ChangeCoordinator::run_change(const std::string& requeste
   if (attempt_.is_cancelled()) {
     co_return attempt_.get_result();
   }
-  Status status = co_await wait_for_splits();
+  Status status = co_await wait_for_admission();
   if (status) {
     status = co_await record_intents(requested_filter);
   }
@@ -153,9 +153,9 @@ Task<Result<uint64_t>> ChangeCoordinator::run_change(const std::string& requeste
   co_return attempt_.get_result();
 }
 
-// A shard accepts every change that has started on its anchor, and is split only when none is running. So a
-// new change has to wait before it starts anywhere.
-Task<Status> ChangeCoordinator::wait_for_splits() {
+// A shard accepts every change that has started on its anchor, even beyond its limit, and is split only
+// when none is running. So a new change has to wait before it starts anywhere.
+Task<Status> ChangeCoordinator::wait_for_admission() {
   if (attempt_.is_retry() || is_cancellation_ || needs_one_shard()) {
     co_return Status();
   }
@@ -164,17 +164,27 @@ Task<Status> ChangeCoordinator::wait_for_splits() {
     proto::FilterChangeSurveyRequest request;
     request.set_shard(to_underlying(shard));
     request.set_change_id(attempt_.get_change_id());
-    for (bool is_waiting = survey.is_awaiting_split();
-         is_waiting && !context_.topology_source.get_shard_map().is_split(shard);) {
+    for (proto::FilterChangeSurveyResponse latest = survey;
+         (latest.is_awaiting_split() || latest.is_at_change_limit()) &&
+         !context_.topology_source.get_shard_map().is_split(shard);) {
+      if (Clock::now() >= deadline && latest.is_at_change_limit()) {
+        co_return make_error(
+            ErrorCode::kOverloaded,
+            "nothing was changed, because shard {} has been at its limit of running updates and "
+            "deletes by filter for {} s",
+            to_underlying(shard), kWriteTimeout.count());
+      }
       if (Clock::now() >= deadline) {
         co_return make_error(ErrorCode::kUnavailable,
                              "nothing was changed, because the split of shard {} has not ended within {} s",
                              to_underlying(shard), kWriteTimeout.count());
       }
-      co_await sleep_for(kSplitPollInterval);
-      const auto reply = co_await call_any_replica<proto::FilterChangeSurveyResponse>(
+      co_await sleep_for(kAdmissionPollInterval);
+      auto reply = co_await call_any_replica<proto::FilterChangeSurveyResponse>(
           context_, shard, request, deadline, kShardReadHedgeDelay);
-      is_waiting = !reply || reply->is_awaiting_split();
+      if (reply) {
+        latest = std::move(*reply);
+      }
     }
   }
   co_return Status();

@@ -35,7 +35,7 @@ class ChangeCoordinator {
   Task<Status> survey_attempt_shards();
   Task<Status> survey_shard(ShardId shard, bool checks_matches);
   Task<Status> survey_other_shards();
-  Task<Status> wait_for_splits();
+  Task<Status> wait_for_admission();
   Task<Status> record_intents(const std::string& requested_filter);
   Task<Status> commit_record(ShardId shard, proto::FilterChangeRecord record);
   Task<Status> start_on_shard(ShardId shard);

@@ -10,6 +10,7 @@
 #include "common/passages/document_limits.h"
 #include "node/changes/indexed_matches.h"
 #include "node/split_service.h"
+#include "storage/changes/change_applier.h"
 #include "storage/changes/change_queue.h"
 
 namespace driftless {
@@ -96,6 +97,8 @@ Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
   *response.mutable_outcome() = std::move(*outcome);
   response.set_last_version(state.last_version());
   response.set_document_field_use(state.document_field_use());
+  response.set_is_at_change_limit(has_cluster_version(ClusterVersion::kRelease040) &&
+                                  state.filter_changes_size() >= kMaxRunningChangeCount);
   if (!request.has_definition() ||
       response.outcome().progress().stage() != proto::FilterChangeProgress::UNKNOWN) {
     return response;

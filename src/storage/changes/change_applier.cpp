@@ -1,6 +1,7 @@
 #include "storage/changes/change_applier.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "common/hash.h"
 #include "common/passages/document_id.h"
@@ -13,9 +14,6 @@ namespace {
 
 using Action = PassageVerdict::Action;
 using Progress = proto::FilterChangeProgress;
-
-// Each running change is evaluated for every write of the shard.
-constexpr int kMaxRunningChangeCount = 32;
 
 ChangeEffects make_rejection(Error error) {
   return {.rejection = std::move(error)};
@@ -216,6 +214,22 @@ WallFields collect_deleted_wall_fields(const ChangeQueue& queue) {
   return fields;
 }
 
+// Returns the number of running changes beside which start is rejected.
+int get_start_limit(const proto::FilterChangeStart& start) {
+  // For the changes that have passed their surveys at the same time.
+  constexpr int kMaxBurstChangeCount = 8 * kMaxRunningChangeCount;
+  constexpr int kNoLimit = std::numeric_limits<int>::max();
+  if (!start.definition().document_id().empty()) {
+    return kNoLimit;
+  }
+  // Only a change of cluster version 2 awaits declarations. Release 0.3.0 does not wait before the start.
+  if (!start.definition().awaits_declarations()) {
+    return kMaxRunningChangeCount;
+  }
+  // A rejection after the anchor would leave the change half done.
+  return start.shard_versions().empty() ? kNoLimit : kMaxBurstChangeCount;
+}
+
 Result<ChangeEffects> start_change(const ChangeSource& source, ChangeCache& cache, proto::ShardState& state,
                                    const std::string& change_id, proto::FilterChangeStart& start) {
   const Result<proto::FilterChangeOutcome> earlier = find_change(source, state, change_id);
@@ -231,10 +245,10 @@ Result<ChangeEffects> start_change(const ChangeSource& source, ChangeCache& cach
   if (has_unfinished_restore(state)) {
     return make_rejection({ErrorCode::kConflict, std::string(kUnfinishedRestoreMessage)});
   }
-  if (state.filter_changes_size() >= kMaxRunningChangeCount && start.definition().document_id().empty()) {
-    return make_rejection({ErrorCode::kOverloaded,
-                           fmt::format("{} updates and deletes by filter are running, which is the limit",
-                                       kMaxRunningChangeCount)});
+  if (const int limit = get_start_limit(start); state.filter_changes_size() >= limit) {
+    return make_rejection(
+        {ErrorCode::kOverloaded,
+         fmt::format("{} updates and deletes by filter are running, which is the limit", limit)});
   }
   Result<ChangeQueue> queue = ChangeQueue::load(source, cache, state);
   DRIFTLESS_RETURN_IF_ERROR(queue);
@@ -404,6 +418,38 @@ Result<std::optional<Error>> admit_write(const ChangeSource& source, ChangeCache
     }
   }
   return rejection;
+}
+
+Status count_replaced_matches(const ChangeSource& source, ChangeCache& cache, proto::ShardState& state,
+                              std::span<const PassageChange> changes) {
+  if (state.filter_changes().empty()) {
+    return {};
+  }
+  const Result<ChangeQueue> queue = ChangeQueue::load(source, cache, state);
+  DRIFTLESS_RETURN_IF_ERROR(queue);
+  std::vector<std::vector<std::string>> match_ids(queue->get_changes().size());
+  for (const PassageChange& change : changes) {
+    const std::optional<PassageRecord>& record = change.previous;
+    if (!record) {
+      continue;
+    }
+    for (const PassageMatch& match : queue->evaluate_document({&*record, 1}, record->version).matches) {
+      const auto& [progress, rule] = queue->get_changes()[match.change_index];
+      // Only a change of cluster version 2 awaits declarations. Release 0.3.0 does not count these matches.
+      if (!match.is_modification && record->version > progress.cursor() && rule->awaits_declarations()) {
+        match_ids[match.change_index].push_back(record->id);
+      }
+    }
+  }
+  for (int index = 0; index < state.filter_changes_size(); ++index) {
+    Progress& progress = *state.mutable_filter_changes(index);
+    const uint64_t first_index = progress.passage_count();
+    progress.set_passage_count(first_index + match_ids[index].size());
+    if (!match_ids[index].empty() && queue->get_changes()[index].rule->reports_ids()) {
+      cache.add_match_ids(progress.change_id(), {first_index, std::move(match_ids[index])});
+    }
+  }
+  return {};
 }
 
 Status check_no_document_waits(ChangeCache& cache, const proto::ShardState& state,

@@ -4,10 +4,16 @@
 // of the source.
 #pragma once
 
+#include <span>
+
 #include "access/wall_fields.h"
 #include "storage/changes/change_cache.h"
 
 namespace driftless {
+
+// Each running change is evaluated for every write of the shard, so a new one waits before its start while
+// this many run.
+inline constexpr int kMaxRunningChangeCount = 32;
 
 // The caller stores all of it, and the new ShardState, atomically.
 struct ChangeEffects {
@@ -33,6 +39,11 @@ struct ChangeEffects {
 [[nodiscard]] Result<std::optional<Error>> admit_write(const ChangeSource& source, ChangeCache& cache,
                                                        proto::ShardState& state,
                                                        const proto::WriteBatch& write);
+
+// Call it with the changes of each admitted write. A match that already has an update's values does not block
+// a write, and no step sees it afterwards, so this counts it.
+[[nodiscard]] Status count_replaced_matches(const ChangeSource& source, ChangeCache& cache,
+                                            proto::ShardState& state, std::span<const PassageChange> changes);
 
 // Call it on the primary before logging a write, which may be compressed. Fails as admit_write would, if an
 // earlier rejection of one of its documents still awaits a step.

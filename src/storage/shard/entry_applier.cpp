@@ -115,6 +115,8 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
   }
   WriteApplier write(tables_, shard_, state_, *this, decoded, applied_);
   DRIFTLESS_RETURN_IF_ERROR(write.apply_write());
+  DRIFTLESS_RETURN_IF_ERROR(count_replaced_matches(TableChangeSource(tables_, shard_, state_), change_cache_,
+                                                   state_, applied_.changes));
   block_row_.mutable_versions()->Assign(write.get_text_versions().begin(), write.get_text_versions().end());
   write_texts(payload);
   write.get_deleted_wall_rows().write_rows(batch_);

@@ -86,10 +86,8 @@ struct ModelChange {
   std::map<ShardId, uint64_t> first_survey_times;
   std::set<ShardId> started_shards;
   uint64_t match_count = 0;
-  // A match that the update leaves as it is goes uncounted if a write replaces it first.
-  uint64_t unmodified_match_count = 0;
   bool has_skipped_matches = false;
-  // It has met the damaged document or a revocation, so the three fields above are only estimates.
+  // It has met the damaged document or a revocation, so the two fields above are only estimates.
   bool is_interrupted = false;
   bool is_revoked = false;
   std::optional<uint64_t> reported_count;
@@ -550,7 +548,6 @@ class FilterChangeSimulation {
         continue;
       }
       ++change.match_count;
-      change.unmodified_match_count += is_modification ? 0 : 1;
       values[change.set_field] = change.set_value;
       shard.model[id] = format_values(values);
       if (!change.is_update) {
@@ -599,7 +596,8 @@ class FilterChangeSimulation {
     if (!change.is_interrupted) {
       EXPECT_EQ(has_skipped_matches, change.has_skipped_matches);
       EXPECT_LE(passage_count, change.match_count);
-      EXPECT_GE(passage_count, change.match_count - change.unmodified_match_count);
+      // A skipped document may also have matches that need no modification.
+      EXPECT_TRUE(has_skipped_matches || passage_count == change.match_count) << passage_count;
     }
     EXPECT_EQ(passage_count, change.reported_count.value_or(passage_count));
   }

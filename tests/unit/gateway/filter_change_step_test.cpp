@@ -142,6 +142,31 @@ TEST_F(FilterChangeStepTest, update_waits_for_a_pending_declaration_and_skips_no
   EXPECT_FALSE(get_progress().has_skipped_matches());
 }
 
+TEST_F(FilterChangeStepTest, limit_of_running_changes_rejects_no_start_after_the_anchor) {
+  const auto start_delete = [&](int index, bool is_anchor, bool has_cluster_version_2) {
+    proto::LogRecord record;
+    record.mutable_filter_change()->set_change_id(std::to_string(index));
+    proto::FilterChangeStart& start = *record.mutable_filter_change()->mutable_start();
+    start.mutable_definition()->set_filter(R"({"matter":"m1"})");
+    start.mutable_definition()->mutable_removal();
+    start.mutable_definition()->set_awaits_declarations(has_cluster_version_2);
+    if (is_anchor) {
+      start.add_shard_versions();
+    }
+    return !shard_.apply_record(record, cache_);
+  };
+  int index = 0;
+  for (; index < kMaxRunningChangeCount; ++index) {
+    ASSERT_TRUE(start_delete(index, /*is_anchor=*/false, /*has_cluster_version_2=*/false));
+  }
+  EXPECT_FALSE(start_delete(index, /*is_anchor=*/false, /*has_cluster_version_2=*/false));
+  for (; index < 8 * kMaxRunningChangeCount; ++index) {
+    ASSERT_TRUE(start_delete(index, /*is_anchor=*/true, /*has_cluster_version_2=*/true));
+  }
+  EXPECT_FALSE(start_delete(index, /*is_anchor=*/true, /*has_cluster_version_2=*/true));
+  EXPECT_TRUE(start_delete(index, /*is_anchor=*/false, /*has_cluster_version_2=*/true));
+}
+
 TEST_F(FilterChangeStepTest, delete_skips_a_value_that_its_filter_cannot_decide) {
   for (const auto& [id, signed_value] : {std::pair{"undecided", "01/03/2024"}, {"decided", "2023-03-01"}}) {
     proto::LogRecord put = make_put(id);

@@ -28,7 +28,16 @@ class MemoryShard final : public ShardView {
     }
     std::optional<Error> rejection = admit_write(*this, cache, state_, record.write()).value();
     if (!rejection) {
+      const std::map<std::string, PassageRecord> previous_records = records_;
       apply_write(record.write());
+      std::vector<PassageChange> changes;
+      for (const auto& [id, previous] : previous_records) {
+        if (const auto found = records_.find(id);
+            found == records_.end() || found->second.version != previous.version) {
+          changes.push_back({previous});
+        }
+      }
+      DRIFTLESS_CHECK(count_replaced_matches(*this, cache, state_, changes));
     }
     return rejection;
   }
