@@ -28,6 +28,13 @@ bool starts_with_closing_punctuation(std::string_view text) {
          (starts_with_any(text, {".", ","}) && (text.size() == 1 || !absl::ascii_isdigit(text[1])));
 }
 
+// Whether the last word of text is a number from 1900 to 2099, without a currency symbol.
+bool ends_with_year(std::string_view text) {
+  const std::string_view word = text.substr(text.find_last_of(" \t\n") + 1);
+  return word.size() == 4 && starts_with_any(word, {"19", "20"}) &&
+         std::ranges::all_of(word, absl::ascii_isdigit);
+}
+
 // Whether the raised number after text may be an exponent, a numerator or the cents of an amount.
 bool is_part_of_quantity(std::string_view text, std::string_view number) {
   constexpr size_t kMaxContextBytes = 64;
@@ -45,8 +52,11 @@ bool is_part_of_quantity(std::string_view text, std::string_view number) {
   const Words units{"µm",   "inch",  "inches", "foot",  "feet",   "yard",   "yards",
                     "mile", "miles", "meter",  "metre", "meters", "metres", "sec"};
   const bool may_be_unit = word.size() == 2 || std::ranges::count(units, word) != 0;
-  return absl::ascii_isdigit(text.back()) || word.size() == 1 ||
-         (may_be_unit && (number == "2" || number == "3"));
+  const bool is_square_or_cube = number == "2" || number == "3";
+  if (ends_with_year(text)) {
+    return is_square_or_cube || number.size() == 2;
+  }
+  return absl::ascii_isdigit(text.back()) || word.size() == 1 || (may_be_unit && is_square_or_cube);
 }
 
 }  // namespace
@@ -113,7 +123,12 @@ void TextBuilder::append_superscript(std::string_view text) {
     append_text(text);
     return;
   }
-  if (follows_text && is_note_mark(word) && !ends_with_base(result_.text)) {
+  const bool is_mark = is_note_mark(word) && !is_too_large();
+  if (is_mark && follows_text) {
+    typed_notes_.count_mark(word);
+  }
+  const bool may_be_note_mark = is_mark && follows_text && !ends_with_base(result_.text);
+  if (may_be_note_mark) {
     record_added_text(word);
     if (!is_part_of_quantity(result_.text, word)) {
       end_note_mark("");
@@ -124,7 +139,13 @@ void TextBuilder::append_superscript(std::string_view text) {
   }
   const bool is_punctuation = word.size() == 1 && measure_punctuation(word, 0) != 0;
   request_separator(is_punctuation ? Separator::kNone : Separator::kWordEnd);
+  const uint32_t begin_offset = get_offset();
   append_text(text);
+  if (may_be_note_mark) {
+    typed_notes_.add_ambiguous_mark(word, begin_offset, get_offset());
+  } else if (is_mark && !follows_text) {
+    typed_notes_.add_label(word, get_offset());
+  }
   end_word();
 }
 
@@ -166,9 +187,13 @@ void TextBuilder::end_note_mark(std::string_view next_text) {
     result_.text += " " + pending_mark_;  // It is a numerator.
     pending_separator_ = Separator::kNone;
   } else if (!is_too_large()) {
-    note_marks_.append(note_marks_.empty() ? "" : std::string(kPhraseBarrier) + " ").append(pending_mark_);
+    add_note_mark(pending_mark_);
   }
   pending_mark_.clear();
+}
+
+void TextBuilder::add_note_mark(std::string_view mark) {
+  note_marks_.append(note_marks_.empty() ? "" : std::string(kPhraseBarrier) + " ").append(mark);
 }
 
 void TextBuilder::end_word() {
@@ -247,6 +272,9 @@ bool TextBuilder::is_too_large() const {
 Result<StructuredText> TextBuilder::finish_text() && {
   end_struck_text();
   end_note_mark("");
+  for (const std::string& mark : typed_notes_.remove_marks(result_)) {
+    add_note_mark(mark);
+  }
   add_margin(std::exchange(note_marks_, {}));
   if (is_too_large()) {
     return make_error(ErrorCode::kTooLarge, "the text exceeds the limit of {} bytes ({} MiB)",

@@ -8,6 +8,7 @@
 
 #include "common/result.h"
 #include "ingest/structured_text.h"
+#include "ingest/typed_notes.h"
 
 namespace driftless {
 
@@ -66,6 +67,7 @@ class TextBuilder {
   void apply_pending_events(std::string_view next_text);
   void end_struck_text();
   void end_note_mark(std::string_view next_text);
+  void add_note_mark(std::string_view mark);
   uint32_t get_offset() const { return static_cast<uint32_t>(result_.text.size()); }
 
   StructuredText result_;
@@ -74,6 +76,7 @@ class TextBuilder {
   std::string struck_text_;
   std::string pending_mark_;  // Until the next text shows whether it is a numerator.
   std::string note_marks_;
+  TypedNotes typed_notes_;
   Separator pending_separator_ = Separator::kNone;
   std::optional<ParagraphStyle> pending_style_;
   uint32_t pending_page_ = 0;

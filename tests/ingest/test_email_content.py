@@ -171,3 +171,26 @@ def test_white_space_after_base64_padding_ends_no_text(load_file, path):
 def test_encoded_words_are_decoded_like_a_body(load_file, path, subject, expected_subject):
     path.write_bytes(f"Subject: {subject}\n".encode() + BODY)
     assert "\n\n".join(load_file(path).texts) == f"Subject: {expected_subject}\n\nWe accept."
+
+
+@pytest.mark.parametrize(
+    ("sentence", "notes", "expected"),
+    [
+        ("in 2030<sup>4</sup> at", "", "in 2030 at"),
+        ("at $500<sup>4</sup>, or", "<p><sup>4</sup> Net.</p>", "at $500, or"),
+        (
+            "Exhibit B<sup>1</sup> and (1 + r)<sup>2,3</sup> apply",
+            "<p><sup>1</sup> A.</p><table><tr><td><sup>2</sup> B.<td><sup>3</sup> C.</table>",
+            "Exhibit B and (1 + r) apply",
+        ),
+        ("of 2048<sup>2</sup> or $2030<sup>5</sup> or", "", "of 2048 2 or $2030 5 or"),
+        ("rent<sup>4</sup> of x<sup>4</sup> is", "<p><sup>4</sup> Net.</p>", "rent of x 4 is"),
+        ("x<sup>4</sup> and y<sup>4</sup> are", "<p><sup>4</sup> Net.</p>", "x 4 and y 4 are"),
+        ("of 66 <sup>2</sup>/3 is", "<p><sup>2</sup> Net.</p>", "of 66 2/3 is"),
+        ("of x<sup>2</sup> is", "<p><sup>2</sup>/3 vote.</p>", "of x 2 is"),
+    ],
+)
+def test_raised_number_leaves_its_sentence_only_as_the_mark_of_a_note(load_part, sentence, notes, expected):
+    text, _ = load_part(make_part(HTML, f"<p>{sentence}</p>{notes}".encode()))
+    assert text.startswith(expected)
+    assert sorted(filter(str.isdigit, text)) == sorted(filter(str.isdigit, sentence + notes))

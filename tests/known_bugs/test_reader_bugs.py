@@ -59,10 +59,10 @@ def test_pdf_number_stays_at_the_end_of_a_latin_name_in_hebrew(shared_cluster, t
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 602: a mark after a number interrupts")
 def test_mark_of_a_typed_note_after_a_number_interrupts_no_phrase(shared_cluster, tmp_path):
-    """is_part_of_quantity cannot tell such a mark from an exponent or from cents, so it stays in place."""
+    """Without a note that starts with the raised number, the mark cannot be told from an exponent."""
     path = tmp_path / "note.eml"
     path.write_text(
-        "Subject: Term\nContent-Type: text/html\n\n<p>It ends in 2030<sup>4</sup> at the latest.</p>"
+        "Subject: Term\nContent-Type: text/html\n\n<p>It ends on day 30<sup>4</sup> at the latest.</p><p>4. Or later.</p>"
     )
     load_file(shared_cluster, path)
-    assert has_phrase(shared_cluster, path, "in 2030 at the latest")
+    assert has_phrase(shared_cluster, path, "day 30 at the latest")
