@@ -28,7 +28,10 @@ Requiring the same hits was too strict. An independent tester (a model) got a 50
 of the first, or a full group of better ones. Only the groups' best hits, and the hits of a document that two searches share, must be the same.
 
 One case remains: a passage that changes its group at least three times during one search, at the right moments, escapes both rounds. For a plain passage with
-`collapse: document`, two changes suffice.
+`collapse: document`, two changes suffice. A test in `tests/known_bugs` shows that with a proxy that moves the passage before each search.
+
+More rounds only raise the number of changes that it takes, because each search may see another state of a shard. A fix needs all searches of a request to read one state, or each shard to report the
+matches that were written between them. Both change the requests and replies of a search, and neither has been built.
 
 ## Cost
 
