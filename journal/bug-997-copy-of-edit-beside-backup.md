@@ -18,7 +18,7 @@ The wall also covers the bytes of such a file if it has most of the stored text.
 
 ## Cost
 
-If that file is another contract from the same template, its copy gets the wall too. A copy of a file that was mostly rewritten does not get it.
+If that file is another contract from the same template, its copy gets the wall too. A copy of a file that was mostly rewritten is [refused](bug-946-replaced-file.md).
 
 ## Tests
 

@@ -23,11 +23,11 @@ Release 0.3.0 recorded no text hash. [Bug 930](bug-930-reread-undoes-redaction.m
 
 | The sync sees | It may also be | Outcome |
 |---|---|---|
-| An edit of a walled file, and a new file | A rename with an edit, and another file under the old name | The load stops if the new file shares over half of the stored word trigrams, and more than the file with the name. Below that, the new file has only its declared metadata. |
+| An edit of a walled file, and a new file | A rename with an edit, and another file under the old name | The load stops if the new file shares over half of the stored word trigrams, and more than the file with the name. It also stops if [neither has half](bug-945-renamed-and-rewritten-file.md). |
 | A rename, and a new file under the old name | A copy, and an edit of the original | The updates follow the bytes. With a later wall, the file under the old name is refused. If it has most of the stored text, see [bug 931](bug-931-edit-beside-copy.md). |
-| An edit | A removal, and another contract under that name. Or a move of a file with an equal copy, whose sync was killed. | The document keeps its updates and its walls. |
+| An edit | A removal, and another contract under that name. Or a move of a file with an equal copy, whose sync was killed. | The document keeps its updates and its walls, unless [the text and the declarations both differ](bug-946-replaced-file.md). |
 | A move from one of several equal documents | A move from another | It is refused if they differ. |
-| An e-mail with a later wall, and an attachment without | An update of the e-mail alone, or one between the writes of the e-mail and of a new attachment | The attachment stays as it is. |
+| An e-mail with a later wall, and an attachment without | An update of the e-mail alone, or one between the writes of the e-mail and of a new attachment | The attachment stays as it is, unless [the same load](bug-947-update-during-sync.md) has added it. |
 
 An update of the old ID during a move reaches the new one only in the next round or sync, because the two are on different shards.
 

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "common/files/input_file.h"
+#include "common/hash.h"
 #include "common/limits.h"
 #include "common/text.h"
 #include "ingest/docx/docx_reader.h"
@@ -50,7 +51,8 @@ Result<FileText> read_text_bytes(std::string_view bytes) {
 // Collects the documents of one file.
 class ContentReader {
  public:
-  explicit ContentReader(const fs::path& path) : file_name_(make_printable(path.native())) {}
+  explicit ContentReader(const fs::path& path, bool converts_attachments = true)
+      : file_name_(make_printable(path.native())), converts_attachments_(converts_attachments) {}
 
   Result<FileContents> read_contents(FileType type, std::string_view bytes) && {
     add_documents(type, bytes, "", 0);
@@ -104,7 +106,10 @@ class ContentReader {
       const std::string name =
           attachment_name.empty() ? attachment.name : attachment_name + "/" + attachment.name;
       if (const std::optional<FileType> attachment_type = find_file_type(attachment.name)) {
-        add_documents(*attachment_type, attachment.bytes, name, depth + 1);
+        contents_.attachment_hashes[name] = compute_sha256(attachment.bytes);
+        if (converts_attachments_ || attachment_type == FileType::kEmail) {
+          add_documents(*attachment_type, attachment.bytes, name, depth + 1);
+        }
       } else {
         contents_.warnings.push_back(
             format_message(name, fmt::format("skipped, because it is not {}", kDocumentExtensions)));
@@ -124,6 +129,7 @@ class ContentReader {
   }
 
   const std::string file_name_;
+  const bool converts_attachments_;
   FileContents contents_;
   size_t attachment_count_ = 0;
   size_t text_bytes_ = 0;
@@ -134,6 +140,10 @@ class ContentReader {
 
 bool is_document_file(const fs::path& path) {
   return find_file_type(path).has_value();
+}
+
+bool is_email_file(const fs::path& path) {
+  return find_file_type(path) == FileType::kEmail;
 }
 
 Result<std::string> read_document_bytes(const fs::path& path) {
@@ -169,6 +179,12 @@ Result<FileContents> convert_document_bytes(const fs::path& path, std::string_vi
   return decode_text_file(path, bytes, kMaxDocumentBytes).and_then([&](const std::string& text) {
     return ContentReader(path).read_contents(type, text);
   });
+}
+
+Result<AttachmentHashes> hash_attachments(std::string_view email_bytes) {
+  return ContentReader("", /*converts_attachments=*/false)
+      .read_contents(FileType::kEmail, email_bytes)
+      .map([](FileContents contents) { return std::move(contents.attachment_hashes); });
 }
 
 Result<FileContents> read_document_file(const fs::path& path) {

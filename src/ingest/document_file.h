@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,14 +27,20 @@ struct FileDocument {
   std::string added_text;
 };
 
+// The SHA-256 of the bytes of each attachment that is a document, by FileDocument::attachment_name.
+using AttachmentHashes = std::map<std::string, std::string>;
+
 struct FileContents {
   std::vector<FileDocument> documents;  // The file itself, and then its attachments.
   // What was left out, such as a scanned page or an attached spreadsheet. Each names the file.
   std::vector<std::string> warnings;
+  AttachmentHashes attachment_hashes;
 };
 
 // Whether path has one of kDocumentExtensions, in any case. ".txt" and ".md" may precede ".gz".
 bool is_document_file(const std::filesystem::path& path);
+
+bool is_email_file(const std::filesystem::path& path);
 
 // Increase it with each change that gives some file other passages. A load stores it with each document, and
 // a sync reads an unchanged file again if its documents have a lower one. Release 0.3.0 has version 1.
@@ -47,7 +54,10 @@ inline constexpr uint32_t kReaderVersion = 2;
 [[nodiscard]] Result<FileContents> convert_document_bytes(const std::filesystem::path& path,
                                                           std::string_view bytes);
 
-// Calls both.
+// Returns FileContents::attachment_hashes of an e-mail without converting its attachments.
+[[nodiscard]] Result<AttachmentHashes> hash_attachments(std::string_view email_bytes);
+
+// Calls read_document_bytes() and convert_document_bytes().
 [[nodiscard]] Result<FileContents> read_document_file(const std::filesystem::path& path);
 
 }  // namespace driftless

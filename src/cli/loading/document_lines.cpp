@@ -33,10 +33,16 @@ class FileLineBuilder {
     DRIFTLESS_RETURN_IF_ERROR(find_obsolete_documents(contents));
     for (const FileDocument& document : contents.documents) {
       const std::string suffix = get_suffix(document);
-      if (document.passages) {
-        DRIFTLESS_RETURN_IF_ERROR(add_line(suffix, document));
-      } else {
-        result_.errors.push_back(document.passages.error().message);
+      const auto hash = contents.attachment_hashes.find(document.attachment_name);
+      const std::string digest =
+          hash == contents.attachment_hashes.end() ? "" : format_bytes_digest(hash->second);
+      const Status status =
+          document.passages ? add_line(suffix, document, digest) : tl::unexpected(document.passages.error());
+      if (!status) {
+        if (document.passages && (suffix.empty() || status.error().code != ErrorCode::kConflict)) {
+          return tl::unexpected(status.error());
+        }
+        result_.errors.push_back(status.error().message);
         result_.is_complete &=
             find_predecessor(suffix) == find_replaced(suffix) || find_predecessor(suffix) == nullptr;
       }
@@ -102,7 +108,8 @@ class FileLineBuilder {
                       .document_count = document_count_,
                       .reader_version = rules_.reader_version,
                       .is_partial = file_.is_partial,
-                      .generation = write_.generation};
+                      .generation = write_.generation,
+                      .directory_hashes = file_.directory_hashes};
     if (keeps_metadata) {
       record.declarations_digest = base->record.declarations_digest;
       record.is_partial = base->record.is_partial && (file_.is_partial || write_.is_temporary);
@@ -154,21 +161,51 @@ class FileLineBuilder {
     return metadata;
   }
 
-  // Adds the later walls of the other documents with the file's bytes to base, so that the gateway keeps them
-  // or refuses the line.
+  // Returns the documents whose later walls the document with suffix has to get, each with the reason.
+  std::vector<std::pair<const ListedDocument*, std::string_view>> list_walled_documents(
+      const std::string& suffix) const {
+    std::vector<std::pair<const ListedDocument*, std::string_view>> documents;
+    for (const auto& [stored, stored_suffix, written_suffix] : write_.walled_copies) {
+      if (suffix == written_suffix || suffix.starts_with(written_suffix + '/')) {
+        const ListedDocument* document =
+            stored->find_document(stored_suffix + suffix.substr(written_suffix.size()));
+        documents.emplace_back(document != nullptr ? document : stored->find_document(stored_suffix),
+                               "has the bytes of");
+      }
+    }
+    // The base of a new attachment has only the walls of the outermost e-mail.
+    for (const auto& [mail_suffix, mail] : write_.predecessors) {
+      if (!mail_suffix.empty() && suffix.starts_with(mail_suffix + '/') &&
+          find_predecessor(suffix) == nullptr && !mail.document->has_wall_on_id) {
+        documents.emplace_back(mail.document, "is attached to");
+      }
+    }
+    std::erase_if(documents, [&](const auto& entry) {
+      return entry.first == nullptr ||
+             repeats_later_wall(file_.converted_metadata, *entry.first, rules_.wall_fields);
+    });
+    return documents;
+  }
+
+  // Adds the later walls of those documents to base, so that the gateway keeps them or refuses the line.
   Status add_walls_of_copies(const std::string& suffix, std::optional<json::object>& base,
                              std::string& context) const {
+    const auto documents = list_walled_documents(suffix);
+    if (documents.empty()) {
+      return {};
+    }
     const json::object declared = parse_metadata(file_.converted_metadata);
     const ListedDocument* own = find_predecessor(suffix);
     json::object later_values;
-    for (const StoredFile* copy : write_.walled_copies) {
-      const ListedDocument* document = copy->find_document(suffix);
-      document = document != nullptr ? document : copy->find_document("");
-      if (document == nullptr ||
-          repeats_later_wall(file_.converted_metadata, *document, rules_.wall_fields)) {
-        continue;
+    // No stored document would keep a new attachment from leaving the wall of its e-mail.
+    if (own == nullptr) {
+      own = find_predecessor("");
+      if (own != nullptr && own->has_later_wall) {
+        later_values = select_later_wall_values(*own, declared, rules_.wall_fields);
       }
-      context = fmt::format("the file has the bytes of {}, which has a later wall: ", document->id);
+    }
+    for (const auto& [document, relation] : documents) {
+      context = fmt::format("the file {} {}, which has a later wall: ", relation, document->id);
       json::object values = select_later_wall_values(*document, declared, rules_.wall_fields);
       json::object metadata = parse_metadata(document->metadata);
       for (const std::string_view field : {kDocumentField, kSourceField, kAttachmentField}) {
@@ -182,7 +219,7 @@ class FileLineBuilder {
               ErrorCode::kConflict,
               "{}: {}another such document differs in {}: make that equal with an update, or load "
               "the file by itself with --allow-wall-removal",
-              file_.path, context, std::string_view(name));
+              file_.path + suffix, context, std::string_view(name));
         }
       }
       if (!base) {
@@ -232,7 +269,8 @@ class FileLineBuilder {
                        write_.id + suffix);
   }
 
-  Status add_line(const std::string& suffix, const FileDocument& converted) {
+  Status add_line(const std::string& suffix, const FileDocument& converted,
+                  const std::string& attachment_digest) {
     const std::span<const std::string> texts = *converted.passages;
     const ListedDocument* replaced = find_replaced(suffix);
     const ListedDocument* predecessor = find_predecessor(suffix);
@@ -250,9 +288,11 @@ class FileLineBuilder {
         (write_.is_temporary || (has_file_bytes(base) && file_.has_declarations_of(*base)));
     LoadRecord record = make_record(base, keeps_metadata);
     record.links = links;
+    record.attachment_digest = attachment_digest;
     record.text_hash = format_text_hash(hash_document_texts(texts));
 
-    PlannedLine line{.suffix = suffix, .ids = list_line_ids(suffix)};
+    PlannedLine line{
+        .suffix = suffix, .ids = list_line_ids(suffix), .has_predecessor = predecessor != nullptr};
     if (predecessor != nullptr && predecessor != replaced) {
       line.context = predecessor->has_wall_on_id
                          ? fmt::format(

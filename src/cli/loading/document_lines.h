@@ -17,6 +17,7 @@ struct PlannedLine {
   std::vector<std::string> ids;
   std::string json;
   std::string context;  // Precedes the message of a refusal.
+  bool has_predecessor = false;
 };
 
 struct FileLines {
@@ -25,7 +26,7 @@ struct FileLines {
   // The attachments that the file no longer has. Delete them after its lines.
   std::vector<const ListedDocument*> obsolete_documents;
   uint64_t unchanged_count = 0;
-  std::vector<std::string> errors;  // One for each attachment that cannot be read.
+  std::vector<std::string> errors;  // One for each attachment that cannot be read, or is refused.
   std::vector<std::string> warnings;
   bool is_complete = true;  // If false, a predecessor under another ID must stay.
 };

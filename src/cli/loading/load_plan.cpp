@@ -124,7 +124,12 @@ class LoadPlanner {
     for (const auto& [id, stored] : stored_files) {
       states_[id] = {.stored = &stored, .is_in_source = stored.is_in_source};
       if (stored.has_later_wall() && !get_stored_bytes(stored).empty()) {
-        walled_files_[get_stored_bytes(stored)].push_back(&stored);
+        walled_files_[get_stored_bytes(stored)].push_back({&stored});
+      }
+      for (const auto& [suffix, document] : stored.documents) {
+        if (document.has_later_wall && !document.record.attachment_digest.empty()) {
+          walled_files_[document.record.attachment_digest].push_back({&stored, suffix});
+        }
       }
       for (const MoveLink& link : stored.get_first_document().record.links) {
         copies_[link.origin_key].push_back(&stored);
@@ -411,6 +416,13 @@ class LoadPlanner {
           "from the parent directory",
           state.file->id);
     }
+    if (state.file->is_in_other_source) {
+      state.refusal = fmt::format(
+          "the document \"{}\" has a later wall and belongs to another source, whose sync would lose track "
+          "of "
+          "that wall: sync that source instead, or pass --amend once if this source replaces it",
+          state.file->id);
+    }
     if (occupant == nullptr || !occupant->is_vacated || !rules_.is_sync ||
         state.file->ownership == Ownership::kContested) {
       return;
@@ -418,6 +430,14 @@ class LoadPlanner {
     const bool is_edit = occupant->owner == state.file && state.origins.empty();
     const bool has_later_wall = occupant->stored->has_later_wall();
     if (is_edit && !occupant->has_moved() && (unidentified_file_ == nullptr || !has_later_wall)) {
+      if (!state.file->resembles_stored_text &&
+          state.file->redeclares_updated_document(occupant->stored->get_first_document())) {
+        state.refusal = fmt::format(
+            "the file has another text and other metadata than the document \"{0}\", whose updates it would "
+            "get. If it is that contract's new version, load it by itself without --sync. If it is another "
+            "contract, run delete --filter document={0}",
+            state.file->id);
+      }
       return;
     }
     if (is_edit && occupant->has_moved() && has_later_wall) {
@@ -449,20 +469,24 @@ class LoadPlanner {
     }
   }
 
-  // A later wall also covers the copies of the bytes with which this load amends its document, or
-  // which it refuses as a possible edit.
+  // A later wall also covers the copies of the bytes with which this load amends its document, or which it
+  // refuses as a likely edit. The copies of any other refused bytes wait for the decision on those.
   void add_edited_walled_file(const FileState& state) {
-    if (state.occupant != nullptr && state.occupant->owner == state.file && !state.has_stayed &&
-        state.origins.empty() && (!state.occupant->has_moved() || state.file->resembles_stored_text) &&
-        !state.file->bytes_digest.empty() && state.occupant->stored->has_later_wall()) {
-      walled_files_[state.file->bytes_digest].push_back(state.occupant->stored);
+    if (state.occupant == nullptr || state.occupant->owner != state.file || state.has_stayed ||
+        !state.origins.empty() || state.file->bytes_digest.empty() ||
+        !state.occupant->stored->has_later_wall()) {
+      return;
+    }
+    if (!state.occupant->has_moved() || state.file->resembles_stored_text) {
+      walled_files_[state.file->bytes_digest].push_back({state.occupant->stored});
+    } else {
+      undecided_files_[state.file->bytes_digest] = state.file;
     }
   }
 
   // Whether a wall field has a value that only a partial load has declared.
   bool has_undeclared_wall(const ListedDocument& document) {
-    if (!rules_.is_sync || rules_.may_remove_walls || !document.record.is_partial ||
-        (rules_.wall_fields && rules_.wall_fields->empty())) {
+    if (!rules_.is_sync || !rules_.keeps_walls() || !document.record.is_partial) {
       return false;
     }
     json::object fields = parse_metadata(select_wall_values(document.metadata, rules_.wall_fields));
@@ -537,8 +561,26 @@ class LoadPlanner {
     return generation;
   }
 
+  void add_walled_copies(const std::string& suffix, const std::string& digest, FileWrite& write) const {
+    const auto found = walled_files_.find(digest);
+    for (const WalledCopy& copy :
+         found == walled_files_.end() ? std::span<const WalledCopy>() : found->second) {
+      if (copy.stored != write.replaced) {
+        write.walled_copies.push_back({copy.stored, copy.stored_suffix, suffix});
+      }
+    }
+  }
+
   void plan_file(FileState& state) {
     const SourceFile& file = *state.file;
+    if (const auto found = undecided_files_.find(file.bytes_digest);
+        found != undecided_files_.end() && state.refusal.empty() && !state.is_deferred && !state.has_stayed &&
+        state.origins.empty()) {
+      state.refusal = fmt::format(
+          "not loaded, because it is a copy of {}, which may be the new version of a document with a later "
+          "wall",
+          found->second->path);
+    }
     if (!state.refusal.empty()) {
       plan_.refusals.push_back({&file, std::move(state.refusal)});
       return;
@@ -568,9 +610,14 @@ class LoadPlanner {
         })) {
       write.generation = choose_generation(file.id, file, write.generation);
     }
-    if (const auto copies = walled_files_.find(file.bytes_digest);
-        copies != walled_files_.end() && !state.has_stayed && state.origins.empty()) {
-      std::ranges::remove_copy(copies->second, std::back_inserter(write.walled_copies), write.replaced);
+    const bool has_new_bytes = !state.has_stayed && state.origins.empty();
+    if (has_new_bytes) {
+      add_walled_copies("", file.bytes_digest, write);
+    }
+    for (const auto& [suffix, digest] : file.attachment_digests) {
+      if (has_new_bytes || !write.predecessors.contains(suffix)) {
+        add_walled_copies(suffix, digest, write);
+      }
     }
     written_files_.insert(&file);
     plan_.writes.push_back(std::move(write));
@@ -664,9 +711,10 @@ class LoadPlanner {
   std::vector<FileState> files_;               // Without the skipped ones.
   // Both by the digest of their bytes. The first omits the superseded ones.
   absl::flat_hash_map<std::string, std::vector<StoredState*>> vacated_files_;
-  absl::flat_hash_map<std::string, std::vector<const StoredFile*>> walled_files_;
+  absl::flat_hash_map<std::string, std::vector<WalledCopy>> walled_files_;
   absl::flat_hash_map<std::string, std::vector<const StoredFile*>> copies_;  // By MoveLink::origin_key.
   absl::flat_hash_map<std::string, size_t> file_counts_;                     // By the digest of their bytes.
+  absl::flat_hash_map<std::string, const SourceFile*> undecided_files_;      // Likewise.
   absl::flat_hash_set<std::string> vacated_keys_;
   absl::flat_hash_set<std::string> declared_metadata_;
   absl::flat_hash_set<const SourceFile*> deferred_files_;
@@ -691,7 +739,9 @@ bool is_document_current(const ListedDocument& document, const SourceFile& file,
   return rules.is_sync && record.bytes_digest == file.bytes_digest && file.has_declarations_of(document) &&
          record.document_count == document_count &&
          (file.load_id.empty() || document.load_id == file.load_id) &&
-         (record.reader_version >= rules.reader_version || document.has_mixed_metadata);
+         ((record.reader_version >= rules.reader_version &&
+           record.directory_hashes == file.directory_hashes) ||
+          document.has_mixed_metadata);
 }
 
 }  // namespace driftless

@@ -24,14 +24,20 @@ struct Predecessor {
   std::vector<const ListedDocument*> versions;
 };
 
+// A stored file or attachment with a later wall, whose bytes a written file or attachment has.
+struct WalledCopy {
+  const StoredFile* stored = nullptr;
+  std::string stored_suffix;
+  std::string written_suffix;
+};
+
 struct FileWrite {
   const SourceFile* file = nullptr;
   std::string id;             // That of the file, unless is_temporary.
   bool is_temporary = false;  // It only frees the ID of its predecessors, whose own new ID is not free yet.
   const StoredFile* replaced = nullptr;  // What has that ID.
   BySuffix<Predecessor> predecessors;
-  // Other files with these bytes and a later wall.
-  std::vector<const StoredFile*> walled_copies;
+  std::vector<WalledCopy> walled_copies;
   uint32_t generation = 0;
 };
 

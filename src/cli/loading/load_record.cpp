@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "access/declared_fields.h"
@@ -15,6 +16,8 @@ namespace driftless {
 namespace {
 
 constexpr std::string_view kReaderPrefix = "reader-";
+constexpr std::string_view kBytesPrefix = "sha-";
+constexpr std::string_view kDirectoriesPrefix = "directories-";
 
 // state is reader-VERSION:TEXT_HASH:PARTIAL:GENERATION, and :ORIGIN_KEY:ORIGIN_STATE for each link.
 void parse_record_state(std::string_view state, LoadRecord& record) {
@@ -36,9 +39,13 @@ void parse_record_state(std::string_view state, LoadRecord& record) {
 
 }  // namespace
 
-std::string compute_bytes_digest(std::string_view bytes) {
+std::string format_bytes_digest(std::string_view sha256) {
   constexpr size_t kDigestBytes = 12;
-  return "sha-" + encode_hex(compute_sha256(bytes).substr(0, kDigestBytes));
+  return std::string(kBytesPrefix) + encode_hex(sha256.substr(0, kDigestBytes));
+}
+
+std::string compute_bytes_digest(std::string_view bytes) {
+  return format_bytes_digest(compute_sha256(bytes));
 }
 
 std::string compute_declarations_digest(std::string_view metadata, std::string_view date_order) {
@@ -58,7 +65,14 @@ void store_load_record(const LoadRecord& record, boost::json::object& metadata) 
   for (const MoveLink& link : record.links) {
     state += fmt::format(":{}:{}", link.origin_key, link.origin_state);
   }
-  metadata[kContentField] = boost::json::array{record.bytes_digest, state};
+  boost::json::array content{record.bytes_digest, state};
+  if (!record.attachment_digest.empty()) {
+    content.emplace_back(record.attachment_digest);
+  }
+  if (!record.directory_hashes.empty()) {
+    content.emplace_back(std::string(kDirectoriesPrefix) + record.directory_hashes);
+  }
+  metadata[kContentField] = std::move(content);
 }
 
 LoadRecord parse_load_record(std::string_view digest, const boost::json::object& metadata) {
@@ -75,8 +89,16 @@ LoadRecord parse_load_record(std::string_view digest, const boost::json::object&
   const boost::json::value* content = metadata.if_contains(kContentField);
   if (const auto values =
           content == nullptr ? std::span<const boost::json::value>() : view_elements(*content);
-      values.size() == 2 && values[0] == record.bytes_digest.c_str() && values[1].is_string()) {
+      values.size() >= 2 && values[0] == record.bytes_digest.c_str() &&
+      std::ranges::all_of(values, &boost::json::value::is_string)) {
     parse_record_state(values[1].get_string(), record);
+    for (const boost::json::value& value : values.subspan(2)) {
+      if (const std::string_view text = value.get_string(); text.starts_with(kBytesPrefix)) {
+        record.attachment_digest = text;
+      } else if (text.starts_with(kDirectoriesPrefix)) {
+        record.directory_hashes = text.substr(kDirectoriesPrefix.size());
+      }
+    }
   }
   return record;
 }

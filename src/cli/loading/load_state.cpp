@@ -73,6 +73,16 @@ bool SourceFile::has_declarations_of(const ListedDocument& document) const {
   return (has_digest && (has_fields || is_partial)) || (has_fields && !document.record.is_partial);
 }
 
+bool SourceFile::redeclares_updated_document(const ListedDocument& document) const {
+  if (has_declarations_of(document)) {
+    return false;
+  }
+  const json::object declared = parse_metadata(converted_metadata);
+  return std::ranges::any_of(parse_metadata(document.metadata), [&](const auto& member) {
+    return is_user_field(member.key()) && !member.value().is_null() && !declared.contains(member.key());
+  });
+}
+
 json::object select_later_wall_values(const ListedDocument& document, const json::object& other_fields,
                                       const WallFields& wall_fields) {
   json::object metadata = parse_metadata(document.metadata);

@@ -62,12 +62,17 @@ struct SourceFile {
   Ownership ownership = Ownership::kNone;
   bool is_skipped = false;   // It only keeps its documents.
   std::string bytes_digest;  // Empty if the file cannot be read.
+  // Set only if some of its documents may be new or changed, in a cluster with walls.
+  BySuffix<std::string> attachment_digests;
   // It has other bytes than the StoredFile that it owns, and most of its text. Set only if another file or
-  // document has the stored bytes.
+  // document has the stored bytes, or if redeclares_updated_document().
   bool resembles_stored_text = false;
   std::string source;  // For kSourceField.
   std::string load_id;
   bool has_declared_id = false;
+  std::string directory_hashes;  // See InputFile.
+  // Its document has a later wall, and belongs to another source that may still have this file.
+  bool is_in_other_source = false;
   bool is_partial = false;  // See InputFile::is_partial_load.
   // Both have the form of Passage::metadata. The second is the first after the conversion of dates.
   std::string metadata;
@@ -79,6 +84,8 @@ struct SourceFile {
   void declare_metadata(const std::string& declared_metadata, std::string_view date_order);
   // Whether the last load of document has declared the same metadata.
   bool has_declarations_of(const ListedDocument& document) const;
+  // Whether it has not, and document has a field that an amendment by this file would keep.
+  bool redeclares_updated_document(const ListedDocument& document) const;
 };
 
 struct LoadRules {
@@ -87,6 +94,8 @@ struct LoadRules {
   bool confirms_deletes = false;
   uint32_t reader_version = 1;
   WallFields wall_fields{std::in_place};
+
+  bool keeps_walls() const { return !may_remove_walls && (!wall_fields || !wall_fields->empty()); }
 };
 
 // Returns the values of the wall fields that document has otherwise than its last load declared. A removed

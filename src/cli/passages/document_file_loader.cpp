@@ -62,6 +62,10 @@ Status DocumentFileLoader::run_rounds(const InputFiles& first_inputs, const Inpu
     if (sender_.has_failed()) {
       return {};  // The sender keeps its error.
     }
+    DRIFTLESS_RETURN_IF_ERROR(find_exposed_attachments());
+    for (const SourceFile* file : round_.outdated_files) {
+      finished_files_.erase(get_file_key(*file));
+    }
     DRIFTLESS_RETURN_IF_ERROR(apply_deletes(list_inputs));
     const bool is_outdated = !round_.outdated_files.empty() || round_.outdated_delete_count != 0;
     const bool has_freed_id = !round_.plan.deferred_files.empty() && deleted_count_ != previous_deleted_count;
@@ -168,9 +172,6 @@ void DocumentFileLoader::apply_writes(bool is_first_round) {
   for (const FileWrite& write : options_.is_sync ? std::span<const FileWrite>() : plan.writes) {
     finished_files_.insert(get_file_key(*write.file));
   }
-  for (const SourceFile* file : round_.outdated_files) {
-    finished_files_.erase(get_file_key(*file));
-  }
 }
 
 void DocumentFileLoader::send_lines(const FileWrite& write, Result<FileLines> result, bool is_first_round) {
@@ -228,11 +229,53 @@ void DocumentFileLoader::send_attachments() {
   // A refused attachment does not stop the others.
   const std::set<const SourceFile*> rejected_files = round_.rejected_files;
   for (auto& [file, line] : std::exchange(round_.attachment_lines, {})) {
-    if (!rejected_files.contains(file)) {
-      send_line(*file, std::move(line));
+    if (rejected_files.contains(file)) {
+      continue;
     }
+    if (const std::string& id = line.ids.back(); !line.has_predecessor) {
+      round_.added_attachments.push_back({file, id.substr(0, id.size() - line.suffix.size()), line.suffix});
+    }
+    send_line(*file, std::move(line));
   }
   round_.attachment_bytes = 0;
+}
+
+// An update of an e-mail misses the attachments that are not stored yet. The next round gives them its wall.
+Status DocumentFileLoader::find_exposed_attachments() {
+  if (!round_.survey.rules.keeps_walls()) {
+    return {};
+  }
+  std::vector<FileQuery> queries;
+  queries.reserve(round_.added_attachments.size());
+  for (const auto& [file, mail_id, suffix] : round_.added_attachments) {
+    if (validate_id(mail_id + suffix)) {
+      queries.push_back({"", {mail_id, mail_id + suffix}});
+    }
+  }
+  StoredFileReader reader(client_, sender_.get_headers(), /*may_remove_walls=*/false);
+  DRIFTLESS_RETURN_IF_ERROR(reader.find_documents(queries));
+  for (const auto& [file, mail_id, suffix] : round_.added_attachments) {
+    StoredFile& stored = reader.get_files()[mail_id];
+    const ListedDocument* attachment = stored.find_document(suffix);
+    const auto mail = stored.documents.find("");
+    if (attachment == nullptr || attachment->record.bytes_digest != file->bytes_digest) {
+      continue;
+    }
+    if (mail != stored.documents.end()) {
+      mail->second.has_wall_on_id = false;  // Such a wall covers the attachments by itself.
+      if (repeats_later_wall(attachment->metadata, mail->second, reader.get_wall_fields())) {
+        continue;
+      }
+    }
+    round_.exposed_attachments.push_back(*attachment);
+    round_.incomplete_files.insert(file);
+    report_error(
+        *file,
+        fmt::format("{}{}: not kept, because an update has put the e-mail behind a wall during the load",
+                    file->path, suffix),
+        /*is_outdated=*/true);
+  }
+  return {};
 }
 
 void DocumentFileLoader::report_error(const SourceFile& file, std::string_view message, bool is_outdated) {
@@ -271,6 +314,10 @@ Status DocumentFileLoader::apply_deletes(const InputLister& list_inputs) {
   });
   const auto list_documents = [&](const std::set<std::string>& kept_ids) {
     std::vector<const ListedDocument*> documents;
+    documents.reserve(round_.exposed_attachments.size());
+    for (const ListedDocument& attachment : round_.exposed_attachments) {
+      documents.push_back(&attachment);
+    }
     for (const auto& [file, obsolete_documents] : round_.obsolete_documents) {
       if (!round_.rejected_files.contains(file)) {
         std::ranges::copy(obsolete_documents, std::back_inserter(documents));

@@ -44,6 +44,12 @@ class DocumentFileLoader {
     std::string context;
   };
 
+  struct AddedAttachment {
+    const SourceFile* file = nullptr;
+    std::string mail_id;
+    std::string suffix;
+  };
+
   // What has happened since the last plan.
   struct Round {
     LoadSurvey survey;
@@ -52,6 +58,8 @@ class DocumentFileLoader {
     std::deque<std::string> line_names;
     std::vector<std::pair<const SourceFile*, PlannedLine>> attachment_lines;  // They wait for their e-mails.
     size_t attachment_bytes = 0;
+    std::vector<AddedAttachment> added_attachments;
+    std::vector<ListedDocument> exposed_attachments;  // To be deleted.
     std::map<const SourceFile*, std::vector<const ListedDocument*>> obsolete_documents;
     std::set<const SourceFile*> rejected_files;    // By the gateway.
     std::set<const SourceFile*> incomplete_files;  // No delete may rely on them.
@@ -71,6 +79,7 @@ class DocumentFileLoader {
   void send_lines(const FileWrite& write, Result<FileLines> result, bool is_first_round);
   void send_line(const SourceFile& file, PlannedLine line);
   void send_attachments();
+  Status find_exposed_attachments();
   void report_error(const SourceFile& file, std::string_view message, bool is_outdated = false);
   void record_failure(const SourceFile& file, bool is_outdated);
   Status apply_deletes(const InputLister& list_inputs);

@@ -10,8 +10,9 @@ namespace driftless {
 [[nodiscard]] Status compare_edited_files(GatewayClient& client, LoadSurvey& survey,
                                           SourceFileReader& reader);
 
-// Fails with kConflict if the plan writes a file outside the later wall of an edited document, whose text is
-// mostly that of the document, and closer to it than the text of the file with its name.
+// Fails with kConflict if the plan writes a file outside the later wall of an edited document, and it may be
+// that document's renamed file: its text is mostly the document's, and closer to it than that of the file
+// with the document's name, or neither file has most of the text that is stored under its name.
 [[nodiscard]] Status check_edited_files(GatewayClient& client, const LoadPlan& plan, const LoadRules& rules,
                                         SourceFileReader& reader);
 

@@ -42,6 +42,7 @@ class FileMatcher {
                         .source = file.source,
                         .load_id = file.input->load_id,
                         .has_declared_id = !file.input->id.empty(),
+                        .directory_hashes = file.input->directory_hashes,
                         .is_partial = file.input->is_partial_load});
     }
   }

@@ -9,6 +9,7 @@
 #include "access/wall_fields.h"
 #include "cli/passages/document_ids.h"
 #include "cli/standard_streams.h"
+#include "common/hash.h"
 #include "common/json.h"
 #include "common/text.h"
 #include "ingest/document_file.h"
@@ -132,8 +133,22 @@ bool has_stable_path(const std::string& manifest_path) {
          !path.native().starts_with("/proc/");
 }
 
-Result<std::vector<InputFile>> list_manifest_files(const std::vector<std::string>& arguments,
-                                                   const InputOptions& options) {
+// Returns an empty string for a file outside row_directory.
+std::string hash_row_directories(const fs::path& row_path, const fs::path& row_directory) {
+  const fs::path path =
+      row_path.is_absolute() ? locate_entry(row_path).lexically_relative(row_directory) : row_path;
+  std::string hashes;
+  for (const fs::path& name : path.lexically_normal().parent_path()) {
+    if (name == "..") {
+      return "";
+    }
+    hashes += hash_directory_name(name.native());
+  }
+  return hashes;
+}
+
+Result<InputFiles> list_manifest_files(const std::vector<std::string>& arguments,
+                                       const InputOptions& options) {
   const bool is_stable = has_stable_path(options.manifest_path);
   if (!is_stable && options.is_sync && options.source_name.empty()) {
     return make_error(
@@ -155,25 +170,26 @@ Result<std::vector<InputFile>> list_manifest_files(const std::vector<std::string
   const fs::path directory = find_base_directory(arguments, options.manifest_path, *rows);
   const std::string load_id = is_stable ? compute_manifest_load_id(options.manifest_path) : "";
   const std::string target_load_id = is_stable ? compute_load_id(options.manifest_path) : "";
-  std::vector<InputFile> files;
+  InputFiles inputs{.directories = {locate_entry(options.manifest_path).parent_path()},
+                    .row_directory = locate_entry(directory / ".").parent_path()};
   for (ManifestRow& row : *rows) {
     row.metadata.insert(options.metadata.begin(), options.metadata.end());
-    files.push_back({.path = directory / row.path,
-                     .id = std::move(row.id),
-                     .metadata = format_metadata(row.metadata),
-                     .load_id = load_id,
-                     .former_load_id = target_load_id == load_id ? "" : target_load_id});
+    inputs.files.push_back(
+        {.path = directory / row.path,
+         .id = row.id,
+         .metadata = format_metadata(row.metadata),
+         .load_id = load_id,
+         .former_load_id = target_load_id == load_id ? "" : target_load_id,
+         .directory_hashes = row.id.empty() ? "" : hash_row_directories(row.path, inputs.row_directory)});
   }
-  return files;
+  return inputs;
 }
 
 Result<InputFiles> select_manifest_files(const std::vector<std::string>& arguments,
                                          const InputOptions& options) {
-  Result<std::vector<InputFile>> files = list_manifest_files(arguments, options);
-  DRIFTLESS_RETURN_IF_ERROR(files);
-  if (arguments.empty()) {
-    return InputFiles{.files = std::move(*files),
-                      .directories = {locate_entry(options.manifest_path).parent_path()}};
+  Result<InputFiles> rows = list_manifest_files(arguments, options);
+  if (!rows || arguments.empty()) {
+    return rows;
   }
   const Result<InputFiles> found = expand_arguments(arguments, {});
   DRIFTLESS_RETURN_IF_ERROR(found);
@@ -181,10 +197,10 @@ Result<InputFiles> select_manifest_files(const std::vector<std::string>& argumen
   for (const std::string& path : arguments) {
     argument_paths.insert(leads_to_directory(path) ? fs::canonical(path) : locate_entry(path));
   }
-  InputFiles inputs{.directories = found->directories};
-  const std::string load_id = files->front().load_id;
+  InputFiles inputs{.directories = found->directories, .row_directory = rows->row_directory};
+  const std::string load_id = rows->files.front().load_id;
   absl::flat_hash_set<std::string> listed_paths;
-  for (InputFile& file : *files) {
+  for (InputFile& file : rows->files) {
     fs::path path = locate_entry(file.path);
     listed_paths.insert(path);
     // The row is the source's declaration in any load, but --metadata may be only this one's.
@@ -222,6 +238,10 @@ Result<InputFiles> select_manifest_files(const std::vector<std::string>& argumen
 }
 
 }  // namespace
+
+std::string hash_directory_name(std::string_view name) {
+  return fmt::format("{:08x}", hash_bytes(name) & 0xffff'ffff);
+}
 
 std::string find_other_form(const std::string& path) {
   if (path.ends_with(kTextExtension)) {

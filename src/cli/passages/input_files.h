@@ -19,6 +19,9 @@ struct InputFile {
   std::string former_load_id;  // What release 0.3.0 stored for a link to a manifest, if that differs.
   // Whether the load may cover only a part of the source, so that metadata is not the source's declaration.
   bool is_partial_load = false;
+  // For a declared ID, which does not say where its file was: the hash_directory_name() of each directory
+  // between InputFiles::row_directory and the file.
+  std::string directory_hashes;
 };
 
 struct InputFiles {
@@ -26,6 +29,7 @@ struct InputFiles {
   // What exists and is not loaded. A sync keeps its documents.
   std::vector<InputFile> skipped_files;
   std::vector<std::string> directories;  // The arguments, or else the one of the manifest.
+  std::string row_directory;  // The resolved one to which the manifest's paths are relative, or empty.
 };
 
 struct InputOptions {
@@ -36,6 +40,9 @@ struct InputOptions {
   bool is_sync = false;
   bool prints_warnings = true;  // Of each skipped file.
 };
+
+// All results have the same size.
+std::string hash_directory_name(std::string_view name);
 
 // X.pdf and X.pdf.txt are two forms of one contract, and so are X.docx and X.docx.txt. Returns the path of
 // the other form, or an empty string.

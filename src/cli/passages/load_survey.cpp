@@ -60,6 +60,46 @@ fs::path locate_stored_file(const StoredFile& stored, const std::string& source_
   return locate_entry(stored.id);
 }
 
+// Finds the directories of InputFile::directory_hashes.
+class DirectoryFinder {
+ public:
+  // Returns the resolved path of the deepest one that exists below root.
+  fs::path find_directory(fs::path root, std::string_view hashes) {
+    const size_t hash_size = hash_directory_name("").size();
+    for (; hashes.size() >= hash_size; hashes.remove_prefix(hash_size)) {
+      const std::map<std::string, fs::path>& children = list_children(root);
+      const auto child = children.find(std::string(hashes.substr(0, hash_size)));
+      if (child == children.end()) {
+        break;
+      }
+      root = child->second;
+    }
+    return locate_entry(root / ".").parent_path();
+  }
+
+ private:
+  const std::map<std::string, fs::path>& list_children(const fs::path& directory) {
+    const auto [children, is_new] = children_.try_emplace(directory);
+    std::error_code error;
+    for (auto entry = is_new ? fs::directory_iterator(directory, error) : fs::directory_iterator();
+         !error && entry != end(entry); entry.increment(error)) {
+      if (std::error_code status_error; entry->is_directory(status_error)) {
+        children->second[hash_directory_name(entry->path().filename().native())] = entry->path();
+      }
+    }
+    return children->second;
+  }
+
+  std::map<fs::path, std::map<std::string, fs::path>> children_;  // By parent, and by hash.
+};
+
+// Whether the resolved path is below one of inputs.directories.
+bool is_below_input_directory(const fs::path& path, const InputFiles& inputs) {
+  return std::ranges::any_of(inputs.directories, [&](const std::string& root) {
+    return path.native().starts_with(locate_entry(fs::path(root) / "").native());
+  });
+}
+
 // Looks in the file system for the files of the source's documents that no listed file owns.
 void inspect_unowned_files(const InputFiles& inputs, LoadSurvey& survey) {
   absl::flat_hash_set<std::string> owned_ids;
@@ -80,18 +120,20 @@ void inspect_unowned_files(const InputFiles& inputs, LoadSurvey& survey) {
         }
       }
     }
-    return !used_directories.contains(directory.native()) &&
-           std::ranges::any_of(inputs.directories, [&](const std::string& root) {
-             return directory.native().starts_with(locate_entry(fs::path(root) / "").native());
-           });
+    return !used_directories.contains(directory.native()) && is_below_input_directory(directory, inputs);
   };
+  DirectoryFinder finder;
   for (auto& [id, stored] : survey.stored_files) {
     if (!stored.is_in_source || owned_ids.contains(id)) {
       continue;
     }
-    // Only a sync has to name all files of its source. A declared ID does not say where its file is.
-    if (stored.get_first_document().record.has_declared_id) {
+    // Only a sync has to name all files of its source.
+    if (const LoadRecord& record = stored.get_first_document().record; record.has_declared_id) {
       stored.has_unlisted_file |= !survey.rules.is_sync;
+      if (survey.rules.is_sync && !inputs.row_directory.empty()) {
+        const fs::path path = finder.find_directory(inputs.row_directory, record.directory_hashes);
+        stored.empty_directory = is_empty_directory(path) ? path.native() : "";
+      }
       continue;
     }
     std::error_code error;
@@ -107,15 +149,34 @@ void inspect_unowned_files(const InputFiles& inputs, LoadSurvey& survey) {
   }
 }
 
-// A directory may be a part of a larger source. So without --sync, a load takes no document with a later wall
-// from another source, and declares nothing for it, as if its file were an argument.
-void keep_sources_of_walled_files(LoadSurvey& survey) {
+// Whether inputs replace the source with load_id, which has loaded the file at path: a directory replaces its
+// subdirectories, and a manifest any source but a directory.
+bool replaces_source(const InputFiles& inputs, const std::string& path, const std::string& load_id) {
+  for (fs::path directory = locate_entry(path); directory.has_relative_path();) {
+    directory = directory.parent_path();
+    if (compute_load_id(directory) == load_id) {
+      return inputs.row_directory.empty() && is_below_input_directory(directory / "", inputs);
+    }
+  }
+  return !inputs.row_directory.empty();
+}
+
+// A load may cover a part of a larger source, which has to find the document once its file is renamed. So a
+// document with a later wall stays in its source. A load without --sync then declares nothing for it, as if
+// its file were an argument, and a sync refuses the file.
+void keep_sources_of_walled_files(const InputFiles& inputs, bool allows_source_change, LoadSurvey& survey) {
   for (SourceFile& file : survey.files) {
-    if (survey.rules.is_sync || file.ownership != Ownership::kOwner || file.has_declared_id) {
+    if (file.ownership != Ownership::kOwner) {
       continue;
     }
     const StoredFile& stored = survey.stored_files.at(file.id);
-    if (!stored.is_in_source && stored.has_later_wall() && !stored.get_first_document().load_id.empty()) {
+    const std::string& load_id = stored.get_first_document().load_id;
+    if (stored.is_in_source || !stored.has_later_wall() || load_id.empty()) {
+      continue;
+    }
+    file.is_in_other_source = survey.rules.is_sync && !file.load_id.empty() && !allows_source_change &&
+                              !replaces_source(inputs, file.path, load_id);
+    if (file.is_in_other_source || (!survey.rules.is_sync && !file.has_declared_id)) {
       file.is_partial = true;
       file.load_id.clear();
     }
@@ -187,17 +248,26 @@ Status find_unmatched_files(StoredFileReader& stored, LoadSurvey& survey) {
 }
 
 // Adds the attachments of the e-mails that no listing of a whole source has returned, and the documents
-// behind a later wall that have the bytes of a changed file.
-Status list_related_documents(StoredFileReader& stored, const LoadSurvey& survey) {
+// behind a later wall that have the bytes of a changed file or of a new attachment.
+Status list_related_documents(StoredFileReader& stored, LoadSurvey& survey, SourceFileReader& reader) {
   std::vector<std::string> mail_sources;
   std::vector<std::string> bytes_digests;
   std::vector<std::string> former_digests;
-  for (const SourceFile& file : survey.files) {
+  std::vector<SourceFile*> incomplete_files;  // Some of their documents may be new.
+  for (SourceFile& file : survey.files) {
     const StoredFile* own = file.ownership == Ownership::kNone ? nullptr : &stored.get_files().at(file.id);
     const ListedDocument* document = own == nullptr ? nullptr : &own->get_first_document();
     if (!file.is_skipped && document != nullptr && document->record.document_count > own->documents.size() &&
         !(survey.rules.is_sync && own->is_in_source) && !document->source.empty()) {
       mail_sources.push_back(document->source);
+    }
+    const auto is_stored = [&](const auto& entry) {
+      const LoadRecord& record = entry.second.record;
+      return record.bytes_digest == file.bytes_digest && record.document_count == own->documents.size() &&
+             record.reader_version >= survey.rules.reader_version;
+    };
+    if (!file.bytes_digest.empty() && (own == nullptr || !std::ranges::all_of(own->documents, is_stored))) {
+      incomplete_files.push_back(&file);
     }
     if (!file.bytes_digest.empty() &&
         (document == nullptr || document->record.bytes_digest != file.bytes_digest)) {
@@ -211,8 +281,19 @@ Status list_related_documents(StoredFileReader& stored, const LoadSurvey& survey
   }
   DRIFTLESS_RETURN_IF_ERROR(
       stored.list_matches(kSourceField, mail_sources, /*lists_only_later_walls=*/false));
-  if (survey.rules.may_remove_walls || (stored.get_wall_fields() && stored.get_wall_fields()->empty())) {
+  survey.rules.wall_fields = stored.get_wall_fields();
+  if (!survey.rules.keeps_walls()) {
     return {};
+  }
+  run_in_parallel(incomplete_files.size(), kFilesPerSurveyTask, [&](size_t first_index, size_t count) {
+    for (SourceFile* file : std::span(incomplete_files).subspan(first_index, count)) {
+      file->attachment_digests = reader.compute_attachment_digests(*file);
+    }
+  });
+  for (const SourceFile* file : incomplete_files) {
+    for (const auto& [suffix, digest] : file->attachment_digests) {
+      bytes_digests.push_back(digest);
+    }
   }
   // Release 0.3.0 stored no kContentField, so only its whole digest finds a document.
   DRIFTLESS_RETURN_IF_ERROR(
@@ -255,13 +336,28 @@ std::string SourceFileReader::compute_digest(const std::string& path) {
   return compute_read_digest(read_bytes(path));
 }
 
-Result<FileContents> SourceFileReader::read_contents(const SourceFile& file) {
-  const Result<std::string> bytes = read_bytes(file.path);
+Result<std::string> SourceFileReader::read_surveyed_bytes(const SourceFile& file) {
+  Result<std::string> bytes = read_bytes(file.path);
   if (compute_read_digest(bytes) != file.bytes_digest) {
     return make_error(ErrorCode::kPreconditionFailed, "{}: the file has changed during the load", file.path);
   }
-  return bytes.and_then(
-      [&](const std::string& content) { return convert_document_bytes(file.path, content); });
+  return bytes;
+}
+
+Result<FileContents> SourceFileReader::read_contents(const SourceFile& file) {
+  return read_surveyed_bytes(file).and_then(
+      [&](const std::string& bytes) { return convert_document_bytes(file.path, bytes); });
+}
+
+BySuffix<std::string> SourceFileReader::compute_attachment_digests(const SourceFile& file) {
+  BySuffix<std::string> digests;
+  if (is_email_file(file.path)) {
+    for (const auto& [name, hash] :
+         read_surveyed_bytes(file).and_then(hash_attachments).value_or(AttachmentHashes())) {
+      digests["/" + name] = format_bytes_digest(hash);
+    }
+  }
+  return digests;
 }
 
 Result<LoadSurvey> survey_load(GatewayClient& client, const HttpHeaders& headers,
@@ -294,11 +390,11 @@ Result<LoadSurvey> survey_load(GatewayClient& client, const HttpHeaders& headers
       survey.files[index].declare_metadata(survey.names[index].input->metadata, options.date_order);
     }
   });
-  DRIFTLESS_RETURN_IF_ERROR(list_related_documents(stored, survey));
+  DRIFTLESS_RETURN_IF_ERROR(list_related_documents(stored, survey, reader));
   survey.stored_files = std::move(stored.get_files());
   survey.rules.wall_fields = stored.get_wall_fields();
   inspect_unowned_files(inputs, survey);
-  keep_sources_of_walled_files(survey);
+  keep_sources_of_walled_files(inputs, options.allows_source_change, survey);
   return survey;
 }
 

@@ -21,9 +21,12 @@ class SourceFileReader {
   std::string compute_digest(const std::string& path);
   // Fails with kPreconditionFailed if the bytes no longer have the file's digest.
   [[nodiscard]] Result<FileContents> read_contents(const SourceFile& file);
+  // Returns none where read_contents() would fail.
+  BySuffix<std::string> compute_attachment_digests(const SourceFile& file);
 
  private:
   Result<std::string> read_bytes(const std::string& path);
+  Result<std::string> read_surveyed_bytes(const SourceFile& file);
 
   std::mutex mutex_;
   std::map<std::string, std::string> pipe_bytes_;  // By path.
