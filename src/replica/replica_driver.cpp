@@ -15,9 +15,6 @@
 namespace driftless {
 namespace {
 
-// Usually long enough for all replicas to apply an entry. An earlier write-back would make them repeat scans.
-constexpr std::chrono::milliseconds kWriteBackDelay{5};
-
 // False for the entry that begins an epoch.
 bool has_record(const proto::LogEntry& entry) {
   return !entry.payload().empty();
@@ -288,7 +285,7 @@ void ReplicaDriver::post_stability_wait(ReadScope scope, Callback<void(Status)> 
     // The store changes on another thread, before the Replica hears of it.
     const LogPosition position =
         self->is_running() ? self->replica_->get_status().applying_position : LogPosition{};
-    self->wait_until_stable(position, kWriteBackDelay, std::move(on_stable));
+    self->wait_until_stable(position, kLinearizableWriteBackDelay, std::move(on_stable));
   });
 }
 

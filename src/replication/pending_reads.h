@@ -1,6 +1,7 @@
 // The reads that wait for the fences of one Replica. journal/scan-fence.md proves their guarantees.
 #pragma once
 
+#include <chrono>
 #include <deque>
 #include <map>
 #include <optional>
@@ -15,6 +16,10 @@ enum class ReadKind : uint8_t {
   // Runs beside its fence, and sees every write that was acknowledged or read before it began.
   kScan,
 };
+
+// A linearizable read reveals entries that other members may still be applying. After its write-back, their
+// scans have to wait for those entries, so this exceeds the lag of a busy member. See journal/write-burst.md.
+inline constexpr std::chrono::milliseconds kLinearizableWriteBackDelay{100};
 
 // The state of the replica that satisfies a read, for a scan as of its visible position. So does any later
 // one.

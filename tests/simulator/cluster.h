@@ -54,6 +54,8 @@ struct ClusterOptions {
   SimulatedTime max_snapshot_duration = std::chrono::milliseconds(100);
   // Unset, the fence of a scan asks all peers only after two timer intervals.
   std::optional<SimulatedTime> fence_broadcast_delay;
+  // Of a linearizable read. The default is shorter than a node's, so that random runs have many write-backs.
+  SimulatedTime write_back_delay = std::chrono::milliseconds(5);
   bool is_tracing = false;
   bool is_tracing_messages = false;
 };

@@ -7,7 +7,6 @@ namespace driftless::simulator {
 namespace {
 
 constexpr uint64_t kTimerIntervalsPerHeartbeat = 4;
-constexpr std::chrono::milliseconds kWriteBackDelay{5};
 constexpr std::chrono::milliseconds kScanWriteBackDelay{10};
 
 // Returns a function whose second call passes on whether both calls reported success.
@@ -361,7 +360,7 @@ void Node::wait_until_stable(ReadKind kind, LogPosition position, CompletionCall
   if (process_->reads.wait_until_stable(
           *process_->replica, position,
           [callback = std::move(callback)](const Status& status) { callback(status.has_value()); })) {
-    schedule_replica_task(kind == ReadKind::kScan ? kScanWriteBackDelay : kWriteBackDelay,
+    schedule_replica_task(kind == ReadKind::kScan ? kScanWriteBackDelay : cluster_.get_options().write_back_delay,
                           [this, position] { process_->replica->write_back(position); });
   }
 }

@@ -57,6 +57,18 @@ TEST_F(ScanFence, write_burst_on_slow_disks_neither_delays_nor_repeats_a_scan) {
   EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 0);
 }
 
+TEST_F(ScanFence, gets_in_a_burst_delay_no_scan_on_a_member_that_applies_slowly) {
+  start_cluster({.fence_broadcast_delay = milliseconds(10), .write_back_delay = kLinearizableWriteBackDelay});
+  get_node("c").set_min_apply_delay(milliseconds(25));
+  for (int round = 0; round < 20; ++round) {
+    cluster->get_scheduler().schedule_task(milliseconds(25) * round, [this] {
+      get_node("a").submit_read([](bool is_success) { EXPECT_TRUE(is_success); });
+    });
+  }
+  EXPECT_LT(scan_during_burst("c", milliseconds(500)), milliseconds(5));
+  EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 0);
+}
+
 TEST_F(ScanFence, proposal_window_admits_a_whole_burst_on_slow_disks) {
   for (const auto& node : cluster->get_node_names()) {
     get_node(node).set_min_sync_delay(milliseconds(15));
