@@ -360,8 +360,9 @@ void Node::wait_until_stable(ReadKind kind, LogPosition position, CompletionCall
   if (process_->reads.wait_until_stable(
           *process_->replica, position,
           [callback = std::move(callback)](const Status& status) { callback(status.has_value()); })) {
-    schedule_replica_task(kind == ReadKind::kScan ? kScanWriteBackDelay : cluster_.get_options().write_back_delay,
-                          [this, position] { process_->replica->write_back(position); });
+    schedule_replica_task(
+        kind == ReadKind::kScan ? kScanWriteBackDelay : cluster_.get_options().write_back_delay,
+        [this, position] { process_->replica->write_back(position); });
   }
 }
 

@@ -8,6 +8,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "common/concurrency/mutex.h"
+#include "common/concurrency/search_precedence.h"
 
 namespace driftless {
 
@@ -21,11 +22,13 @@ class IdleThreads {
   using Wakeups = absl::InlinedVector<std::condition_variable*, 4>;
 
   explicit IdleThreads(size_t thread_count) : threads_(thread_count) {}
+  ~IdleThreads() { set_scan_threads_saturated(false); }
 
   void wait_for_wakeup(size_t thread_index, MutexLock& lock) {
     Thread& thread = threads_[thread_index];
     thread.is_idle = true;
     idle_threads_.push_back(&thread);
+    set_scan_threads_saturated(false);
     thread.condition.wait(lock, [&] { return !thread.is_idle; });
     --waking_count_;
   }
@@ -38,6 +41,9 @@ class IdleThreads {
       wakeups.push_back(&idle_threads_.back()->condition);
     }
     waking_count_ += wakeups.size();
+    if (!wakeups.empty() && idle_threads_.empty()) {
+      set_scan_threads_saturated(true);
+    }
     return wakeups;
   }
 

@@ -1,9 +1,13 @@
 #include "replica/io/apply_queue.h"
 
+#include "common/concurrency/search_precedence.h"
+
 namespace driftless {
 namespace {
 
 constexpr Duration kBacklogRetention = std::chrono::seconds(1);
+// From a task's submission. So a backlog, or searches that never pause, cannot make a member look stalled.
+constexpr Duration kMaxYieldAge = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -26,8 +30,9 @@ void ApplyQueue::submit(Callback<void()> task) {
       backlog_expiry_time_ = Clock::now() + kBacklogRetention;
     }
   }
-  pool_.submit([this, task = std::move(task)]() mutable {
+  pool_.submit([this, yield_deadline = Clock::now() + kMaxYieldAge, task = std::move(task)]() mutable {
     record_start();
+    set_yield_deadline(yield_deadline);
     task();
   });
 }

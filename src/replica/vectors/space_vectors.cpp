@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/concurrency/search_precedence.h"
 #include "drift/write_parallelism.h"
 #include "index/cells/eager_signatures.h"
 #include "index/store/segment.h"
@@ -204,6 +205,9 @@ void SpaceVectors::apply(std::span<const AppliedEntry> entries) {
   const CheckedRows checked = check_and_write_rows(*replica_, get_space(), rows, VectorSource::kWrite);
   std::span<const CheckedRow> remaining = checked;
   for (const EntryPlan& plan : plans) {
+    if (plans.size() > 1) {
+      yield_to_searches();
+    }
     index_entry(plan, remaining.first(plan.embedded_changes.size()));
     remaining = remaining.subspan(plan.embedded_changes.size());
   }

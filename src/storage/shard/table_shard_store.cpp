@@ -4,6 +4,7 @@
 
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/parallel.h"
+#include "common/concurrency/search_precedence.h"
 #include "common/gradual_release.h"
 #include "replication/split_state.h"
 #include "storage/shard/change_tracker.h"
@@ -166,6 +167,7 @@ class TableShardStore final : public ShardStore, private TrackedStore {
         DecodedEntry& decoded = *decoded_entries[index];
         undelayed_bytes_ += entries[index].payload.size();
         if (index > 0) {
+          yield_to_searches();
           update_stored_versions(applied_entries.back(), changed_versions, decoded);
         }
         EntryApplier applier(tables_, shard_, state, batch, pending_rows, change_cache_);
@@ -177,6 +179,9 @@ class TableShardStore final : public ShardStore, private TrackedStore {
         }
       }
       write_document_rows(shard_, pending_rows, batch);
+      if (index > 1) {  // A single write is too short to delay a search.
+        yield_to_searches();
+      }
       DRIFTLESS_RETURN_IF_ERROR(
           write_entry_group(batch, std::move(state), text_blocks, applied_entries.back()));
     }

@@ -1,0 +1,45 @@
+#include "common/concurrency/search_precedence.h"
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+
+namespace driftless {
+namespace {
+
+constexpr Duration kMaxYieldDuration = std::chrono::milliseconds(10);
+constexpr Duration kMinRunDuration = std::chrono::milliseconds(1);
+// With a notification, a scan thread would have to take a lock that a preempted thread may hold.
+constexpr Duration kYieldPollInterval = std::chrono::microseconds(300);
+
+std::atomic<bool> are_scan_threads_saturated = false;
+thread_local TimePoint yield_deadline;
+thread_local TimePoint next_yield_time;
+
+}  // namespace
+
+void set_scan_threads_saturated(bool is_saturated) {
+  are_scan_threads_saturated.store(is_saturated, std::memory_order_relaxed);
+}
+
+void set_yield_deadline(TimePoint deadline) {
+  yield_deadline = deadline;
+}
+
+bool yield_to_searches(TimePoint now) {
+  if (now < next_yield_time || now >= yield_deadline ||
+      !are_scan_threads_saturated.load(std::memory_order_relaxed)) {
+    return false;
+  }
+  const TimePoint end_time = std::min(now + kMaxYieldDuration, yield_deadline);
+  do {
+    std::this_thread::sleep_for(kYieldPollInterval);
+    now = Clock::now();
+  } while (now < end_time && are_scan_threads_saturated.load(std::memory_order_relaxed));
+  if (now >= end_time) {
+    next_yield_time = now + kMinRunDuration;
+  }
+  return true;
+}
+
+}  // namespace driftless
