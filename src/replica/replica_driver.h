@@ -218,6 +218,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   ComparisonResult comparison_ = ComparisonResult::kInconclusive;
   bool has_pending_actions_ = false;
   bool is_purging_ = false;
+  size_t entry_count_since_purge_ = 0;
   TimePoint tail_pack_time_{};  // The maximum if no entry has been stored since the last attempt.
   bool is_writing_pack_ = false;
   bool is_building_word_index_ = false;

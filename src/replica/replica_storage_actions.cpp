@@ -14,6 +14,8 @@ constexpr size_t kMinBulkEntryBytes = size_t{4} << 10;
 constexpr Duration kMaxBulkStoreGap = std::chrono::milliseconds(300);
 // From a shard's last smaller entry to its tail pack.
 constexpr Duration kTailPackDelay = std::chrono::seconds(1);
+// With this many entries between two purges, each purge would compress the whole tail pack again.
+constexpr size_t kMinBurstEntryCount = 2048;
 
 // Nobody reads during a restore, whose next batches would outdate the pack.
 Result<bool> update_tail_pack(const ReplicaData& data) {
@@ -236,9 +238,10 @@ void ReplicaDriver::purge_superseded_versions() {
   if (!is_running() || !data_ || std::exchange(is_purging_, true)) {
     return;
   }
-  run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
+  const bool is_in_burst = std::exchange(entry_count_since_purge_, 0) >= kMinBurstEntryCount;
+  run_storage_action(environment_.text_pool, [this, is_in_burst, data = data_]() -> Result<Callback<void()>> {
     DRIFTLESS_RETURN_IF_ERROR(data->store->purge_superseded_versions());
-    if (!environment_.apply_queue.has_recent_backlog()) {
+    if (!is_in_burst && !environment_.apply_queue.has_recent_backlog()) {
       DRIFTLESS_RETURN_IF_ERROR(update_tail_pack(*data));
     }
     return [this] { is_purging_ = false; };
@@ -246,6 +249,7 @@ void ReplicaDriver::purge_superseded_versions() {
 }
 
 void ReplicaDriver::schedule_tail_pack(const LogSlice& slice) {
+  entry_count_since_purge_ += slice.entries.size();
   const bool is_bulk = std::ranges::any_of(slice.entries, [](const LogEntryPointer& entry) {
     return entry->payload().size() >= kMinBulkEntryBytes;
   });
