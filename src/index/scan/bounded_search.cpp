@@ -10,6 +10,7 @@ std::optional<BoundedResult> bound_last_distance(IndexQuery query, const SearchS
   thread_local const auto workspace =
       std::make_unique<ScanWorkspace>(get_supported_instruction_sets().back());
   const std::unique_ptr<Search> search = Search::create(std::move(query), scope);
+  search->is_bounded = true;
   const int32_t initial_distance = search->collector.get_max_distance();
   for (WorkCost cost{}; !search->error && search->needs_step() && cost < max_cost;) {
     search->run_step(cost, max_cost, *workspace);

@@ -48,6 +48,8 @@ struct Search : RowScorer {
   HitCollector collector;
   std::optional<RowFilter> filter;
 
+  // Set if it may be ended early for its limit so far, and so gains nothing from a long preparation.
+  bool is_bounded = false;
   std::optional<Error> error;  // Only the constructor or a step sets it.
   // The work of the current step that any query would need, and that therefore makes no search expensive.
   WorkCost exempt_cost{};

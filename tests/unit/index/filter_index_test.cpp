@@ -212,6 +212,28 @@ TEST(FilterIndexTest, a_narrow_filter_on_documents_reads_only_their_rows) {
   }
 }
 
+// Neither condition alone would leave any tile empty.
+TEST(FilterIndexTest, a_long_scan_takes_the_masks_of_a_conjunction_from_its_runs) {
+  constexpr size_t kQueryCount = 10;
+  constexpr size_t kMaxAcceptedRowCount = 12 * 17;
+  FilteredIndex rows(CellDistribution::kClustered);
+  put_documents(rows, 3000);
+  ScanEngine engine({});
+  IndexQuery query{.k = 100'000, .filter = make_filter(R"({"b":3,"c":5})")};
+  for (size_t count = 0; count < kQueryCount; ++count) {
+    query.vector = rows.corpus.generate_query();
+    query.max_distance = std::numeric_limits<uint32_t>::max();
+    const IndexHits all_hits = search_reference(rows.reference, query, rows.corpus.get_scorer());
+    query.max_distance = all_hits.at(all_hits.size() * count / kQueryCount).distance;
+    ASSERT_EQ(engine.search({rows.index.get_snapshot()}, {query}).value().front(),
+              search_reference(rows.reference, query, rows.corpus.get_scorer()));
+  }
+  engine.stop();
+  const size_t tile_count = engine.get_statistics().stage_pair_counts[0] / kTileRowCount;
+  EXPECT_GT(tile_count, 0);
+  EXPECT_LE(tile_count, kQueryCount * kMaxAcceptedRowCount) << tile_count;
+}
+
 // Each index has a layout of its own with 96 accepted rows. It has some of the query's three terms, so the
 // bounds of the layouts differ.
 TEST(FilterIndexTest, a_direct_scan_of_many_layouts_is_exact_and_skips_rows) {

@@ -134,7 +134,7 @@ uint32_t FilterIndex::find_list_offset(uint32_t bin, size_t block) const {
 
 void FilterIndex::prefetch_condition(const IndexedCondition& condition, size_t block) const {
   // The kernel prefetches the rest of a longer list.
-  constexpr size_t kMaxPrefetchedPositionCount = 256;
+  constexpr size_t kMaxPrefetchedPositionCount = 512;
   const Block& arrays = blocks_[block];
   for (const OrdinalRange range : condition.bins.ranges) {
     const uint32_t first_group = range.begin / kGroupBinCount;

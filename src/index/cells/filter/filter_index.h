@@ -102,7 +102,8 @@ class FilterIndex {
   std::optional<std::vector<RowRun>> select_runs(std::span<const IndexedCondition* const> conditions,
                                                  size_t max_row_count, const CellKernels& kernels) const;
 
-  double get_run_share() const { return static_cast<double>(runs_.size()) / static_cast<double>(row_count_); }
+  // The runs fill this many blocks.
+  double get_run_block_count() const { return static_cast<double>(runs_.size()) / kBlockPositionCount; }
 
   double get_mean_tile_row_count() const {
     return static_cast<double>(row_count_) / static_cast<double>(tile_count_);

@@ -31,6 +31,8 @@ constexpr size_t kScoredSeedTileCount = 6;
 constexpr size_t kFirstBatchWordCount = 16;
 // A given limit tightens less than that from the seeds.
 constexpr size_t kUnseededFirstBatchWordCount = 48;
+// Without a given limit, the work that remains is known only after this many batches.
+constexpr size_t kTighteningBatchCount = 2;
 constexpr size_t kReservedCandidateCount = 128;
 
 int32_t multiply_coordinates(const CellCoordinates& coordinates, const ProjectedQuery& query, size_t cell) {
@@ -147,7 +149,7 @@ Status CellSearch::add_layout(uint32_t index, Step& step) {
   std::vector<const Partition*> direct_partitions(runs != nullptr ? layout.partitions.size() : 0);
   for (size_t next_index = 0; const Partition& partition : layout.partitions) {
     const size_t partition_index = next_index++;
-    if (is_restricted && !filter_plan_->may_have_rows(index, partition)) {
+    if (is_restricted && !filter_plan_->may_have_rows(index, partition_index)) {
       continue;
     }
     if (has_damage && partition.is_damaged) [[unlikely]] {
@@ -217,6 +219,7 @@ void CellSearch::select_seed_rows(Step& step) {
 CellSearch::Phase CellSearch::start_batches(Step& step) {
   order_->rank_partitions(get_min_score(), step.cost);
   batch_word_count_ = has_max_distance() ? kUnseededFirstBatchWordCount : kFirstBatchWordCount;
+  scanned_batch_count_ = 0;
   order_->take_batch(batch_word_count_, get_min_score(), next_batch_);
   prepare_scans(next_batch_, step.cost);
   return Phase::kScanning;
@@ -228,6 +231,10 @@ CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
     return direct_scan_ ? Phase::kScoringRuns : Phase::kDecoding;
   }
   const int32_t min_score = get_min_score();
+  if (scanned_batch_count_++ == (has_max_distance() ? 0 : kTighteningBatchCount) && filter_plan_ &&
+      filter_plan_->may_select_slots()) {
+    filter_plan_->select_slots(order_->list_words(min_score), step.cost);
+  }
   batch_.swap(next_batch_);
   batch_word_count_ = std::min(3 * batch_word_count_, CellWorkspace::kMaxWordCount);
   order_->take_batch(batch_word_count_, min_score, next_batch_);

@@ -67,6 +67,7 @@ class CellSearch final : public Search {
   std::vector<PartitionScan> batch_;  // Candidates and matches point to these.
   std::vector<PartitionScan> next_batch_;
   size_t batch_word_count_ = 0;
+  size_t scanned_batch_count_ = 0;
   // The candidates of the current batch.
   std::vector<RowCandidates> candidates_;
   size_t next_candidate_ = 0;

@@ -9,7 +9,7 @@ namespace {
 constexpr double kConditionNs = 80;
 constexpr double kRangeNs = 40;
 constexpr double kListedPositionNs = 0.5;
-constexpr double kSkippedPositionNs = 0.2;  // In a sparse mask, plus the next for each in its tiles.
+constexpr double kSkippedPositionNs = 0.3;  // In a sparse mask, plus the next for each in its tiles.
 constexpr double kMaskedPositionNs = 0.8;
 constexpr double kMaskLineNs = 1.6;
 constexpr double kBitmapLineNs = 3.5;
@@ -23,7 +23,7 @@ constexpr double kSeedTileRowsNs = 120;
 // After stage 2, for a tile and for its rows; after stage 3, for a row; and after stage 4.
 constexpr double kSelectedTileNs = 60;
 constexpr double kSelectedTileRowsNs = 50;
-constexpr double kSelectedRowNs = 150;
+constexpr double kSelectedRowNs = 200;
 constexpr double kTestedRowNs = 700;
 
 // Of one interval in one layout.
@@ -38,13 +38,22 @@ constexpr double kLocatedRowNs = 8;
 // A DirectScan is faster than the kernels up to this share of a layout's rows, plus kMinDirectRowCount. The
 // share grows with the time that all conditions take in one full block, up to the last.
 // journal/conjunctions.md has the measurements.
-constexpr double kBaseDirectShare = 0.0004;
-constexpr double kDirectSharePerMaskNs = 5e-7;
-constexpr double kMaxDirectShare = 0.0018;
+constexpr double kBaseDirectShare = 0.0003;
+constexpr double kDirectSharePerMaskNs = 2e-7;
+constexpr double kMaxDirectShare = 0.0007;
 constexpr double kMinDirectRowCount = 100;
-// The estimate takes the conditions for independent. Once the runs are known, this many times as many rows
-// are still scanned directly.
-constexpr double kMaxDirectExcess = 1.5;
+// Masks from the slots of runs cost time for each accepted row, and more if its word is read. For each such
+// word, they save a share of the time that the conditions take in a full block, beyond that of one narrow
+// condition.
+constexpr double kMaxSlotFilterShare = 0.01;
+constexpr double kListedRowNs = 2.5;
+constexpr double kSortedRowNs = 3;
+constexpr double kSavedMaskSharePerWord = 0.1;
+constexpr double kSlotMaskNs = 600;
+constexpr double kMaxSavedMaskNs = 2000;
+// An estimate takes the conditions for independent. Once the runs are known, their cost has been spent, so
+// they may have this many times the rows at which they would have been chosen.
+constexpr double kMaxRunRowExcess = 1.5;
 
 WorkCost round_cost(double nanoseconds) {
   return WorkCost(std::llround(nanoseconds));
@@ -152,7 +161,10 @@ void FilterPlan::look_up_next_condition(WorkCost& cost) {
              estimate_condition_ns(planned.condition, kMaxPartitionTileCount, kMaxPartitionTileCount);
     });
     layout.conditions.resize(std::min(layout.conditions.size(), kMaxPlannedConditionCount));
+    layout.mask_ns = 0;
     for (double share = 1; PlannedCondition & planned : layout.conditions) {
+      layout.mask_ns +=
+          estimate_condition_ns(planned.condition, kMaxPartitionTileCount, kMaxPartitionTileCount);
       planned.kept_row_share = share *= planned.condition.kept_share;
       const double tile_exponent = layout.index->get_mean_tile_row_count() * std::log(1 - share);
       planned.kept_tile_share = 1 - std::exp(tile_exponent);
@@ -189,41 +201,88 @@ void FilterPlan::finish_bitmaps(WorkCost& cost) {
   }
   for (size_t index = 0; index < layouts_.size(); ++index) {
     const SearchLayout& layout = search_.layouts[index];
-    layouts_[index].slot_filter.emplace(get_cell_layout(layout.view->layout),
-                                        list_accepted_runs(layout, filter));
+    const CellLayout& cells = get_cell_layout(layout.view->layout);
+    layouts_[index].slot_filter.emplace(cells, list_accepted_runs(layout, filter),
+                                        std::vector<uint8_t>(cells.word_partitions.size(), 1));
   }
   cost += round_cost(kLocatedRowNs * accepted_count);
+}
+
+std::optional<double> FilterPlan::estimate_run_rows(size_t layout_index) const {
+  const LayoutPlan& plan = layouts_[layout_index];
+  if (plan.is_empty || plan.conditions.empty() || !plan.index->has_runs() ||
+      search_.filter->has_all_bitmaps()) {
+    return std::nullopt;
+  }
+  return plan.conditions.back().kept_row_share *
+         static_cast<double>(search_.layouts[layout_index].view->layout->row_count);
+}
+
+std::optional<std::vector<RowRun>> FilterPlan::find_runs(size_t layout_index, double row_count,
+                                                         WorkCost& cost) const {
+  const LayoutPlan& plan = layouts_[layout_index];
+  absl::InlinedVector<const IndexedCondition*, kMaxPlannedConditionCount> conditions;
+  for (const PlannedCondition& planned : plan.conditions) {
+    conditions.push_back(&planned.condition);
+  }
+  cost += round_cost(plan.mask_ns * plan.index->get_run_block_count());
+  return plan.index->select_runs(conditions, static_cast<size_t>(kMaxRunRowExcess * row_count), kernels_);
 }
 
 void FilterPlan::select_runs(WorkCost& cost) {
   for (size_t index = 0; index < layouts_.size(); ++index) {
     LayoutPlan& plan = layouts_[index];
-    plan.direct_runs.reset();
-    if (plan.is_empty || plan.conditions.empty() || !plan.index->has_runs() ||
-        search_.filter->has_all_bitmaps()) {
-      continue;
-    }
-    const CellLayout& layout = get_cell_layout(search_.layouts[index].view->layout);
-    const auto row_count = static_cast<double>(layout.row_count);
-    double mask_ns = 0;
-    for (const PlannedCondition& planned : plan.conditions) {
-      mask_ns += estimate_condition_ns(planned.condition, kMaxPartitionTileCount, kMaxPartitionTileCount);
-    }
-    const double max_direct_count =
-        std::min(kMaxDirectShare, kBaseDirectShare + kDirectSharePerMaskNs * mask_ns) * row_count +
+    const double max_count =
+        std::min(kMaxDirectShare, kBaseDirectShare + kDirectSharePerMaskNs * plan.mask_ns) *
+            static_cast<double>(search_.layouts[index].view->layout->row_count) +
         kMinDirectRowCount;
-    if (plan.conditions.back().kept_row_share * row_count > max_direct_count) {
-      continue;
+    const std::optional<double> count = estimate_run_rows(index);
+    plan.direct_runs = count && *count <= max_count ? find_runs(index, max_count, cost) : std::nullopt;
+  }
+}
+
+bool FilterPlan::may_select_slots() const {
+  return !search_.is_bounded && std::ranges::any_of(layouts_, [](const LayoutPlan& plan) {
+    return !plan.conditions.empty() && plan.conditions.back().kept_row_share < kMaxSlotFilterShare;
+  });
+}
+
+void FilterPlan::select_slots(std::span<const RangeWords> words, WorkCost& cost) {
+  visit_groups(
+      words, [](const RangeWords& range) { return range.range.source->layout_index; },
+      [&](std::span<const RangeWords> layout_words) { select_layout_slots(layout_words, cost); });
+}
+
+void FilterPlan::select_layout_slots(std::span<const RangeWords> words, WorkCost& cost) {
+  const size_t index = words.front().range.source->layout_index;
+  LayoutPlan& plan = layouts_[index];
+  const std::optional<double> row_count = estimate_run_rows(index);
+  if (!row_count || plan.slot_filter) {
+    return;
+  }
+  const CellLayout& layout = get_cell_layout(search_.layouts[index].view->layout);
+  double word_count = 0;
+  for (const RangeWords& range : words) {
+    word_count += std::popcount(range.words);
+  }
+
+  const double saved_ns =
+      word_count * kSavedMaskSharePerWord * (std::min(plan.mask_ns, kMaxSavedMaskNs) - kSlotMaskNs) -
+      plan.mask_ns * plan.index->get_run_block_count();
+  const double row_ns =
+      kListedRowNs + kSortedRowNs * word_count / static_cast<double>(layout.word_partitions.size());
+  if (row_ns * *row_count >= saved_ns) {
+    return;
+  }
+  if (const std::optional<std::vector<RowRun>> runs = find_runs(index, saved_ns / row_ns, cost)) {
+    std::vector<uint8_t> word_flags(layout.word_partitions.size());
+    for (const RangeWords& range : words) {
+      uint8_t* const flags =
+          &word_flags[layout.first_tiles[range.range.summary->partition_index] / kWordTileCount];
+      visit_bits(range.words, [flags](size_t word) { flags[word] = 1; });
     }
-    absl::InlinedVector<const IndexedCondition*, kMaxPlannedConditionCount> conditions;
-    for (const PlannedCondition& planned : plan.conditions) {
-      conditions.push_back(&planned.condition);
-      cost += round_cost(plan.index->get_run_share() *
-                         estimate_condition_ns(planned.condition, layout.row_count / kTileRowCount,
-                                               layout.row_count / kTileRowCount));
-    }
-    plan.direct_runs = plan.index->select_runs(
-        conditions, static_cast<size_t>(kMaxDirectExcess * max_direct_count), kernels_);
+    plan.slot_filter.emplace(layout, *runs, word_flags);
+    cost += round_cost(row_ns * static_cast<double>(count_run_rows(*runs)));
   }
 }
 
@@ -232,10 +291,9 @@ const std::vector<RowRun>* FilterPlan::find_direct_runs(size_t layout_index) con
   return runs ? &*runs : nullptr;
 }
 
-bool FilterPlan::may_have_rows(size_t layout_index, const Partition& partition) const {
+bool FilterPlan::may_have_rows(size_t layout_index, size_t partition_index) const {
   const LayoutPlan& layout = layouts_[layout_index];
-  return !layout.is_empty && (!layout.slot_filter ||
-                              !layout.slot_filter->get_slots(partition, 0, partition.count_words()).empty());
+  return !layout.is_empty && (!layout.slot_filter || !layout.slot_filter->get_slots(partition_index).empty());
 }
 
 // A group is bounded once for each of its cells, so in a small layout about once for each tile.
@@ -310,8 +368,7 @@ void FilterPlan::restrict_partitions(std::span<PartitionScan> scans, bool is_see
     mask.reset_tiles(scan.partition->tile_count);
     mask.retain_words(scan.word_mask);
     if (layout.slot_filter) {
-      const std::span<const Slot> slots = layout.slot_filter->get_slots(
-          *scan.partition, std::countr_zero(scan.word_mask), std::bit_width(scan.word_mask));
+      const std::span<const Slot> slots = layout.slot_filter->get_slots(scan.partition_index);
       cost += round_cost(kConditionNs + kListedPositionNs * static_cast<double>(slots.size()));
       kernels_.restrict_mask({.lists = {slots}}, mask);
       mask.applied_count = layout.conditions.size();

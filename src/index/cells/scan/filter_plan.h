@@ -30,6 +30,12 @@ class FilterPlan {
   // that no step has run since select_runs().
   const std::vector<RowRun>* find_direct_runs(size_t layout_index) const;
 
+  // False if select_slots() would have no effect.
+  bool may_select_slots() const;
+  // Evaluates the conditions on the runs of each layout in which so many of words are left that the runs'
+  // slots make its masks faster than the conditions do. The search reads no other words from then on.
+  void select_slots(std::span<const RangeWords> words, WorkCost& cost);
+
   // An estimate from the conditions that have been looked up.
   double get_accepted_share() const { return accepted_share_; }
   // Returns false if may_have_rows() holds for all partitions of the layout.
@@ -37,7 +43,7 @@ class FilterPlan {
     return layouts_[layout_index].is_empty || layouts_[layout_index].slot_filter;
   }
   // Returns false if the partition certainly has no accepted row.
-  bool may_have_rows(size_t layout_index, const Partition& partition) const;
+  bool may_have_rows(size_t layout_index, size_t partition_index) const;
 
   // Sets the workspace's masks for CellKernels::select_tiles(), and removes the words without a row. Seeds
   // are chosen among accepted rows, so they get wider conditions too.
@@ -67,6 +73,7 @@ class FilterPlan {
     std::vector<PlannedCondition> conditions;  // In the order of application.
     std::optional<std::vector<RowRun>> direct_runs;
     std::optional<SlotFilter> slot_filter;
+    double mask_ns = 0;     // Of all conditions in one full block.
     bool is_empty = false;  // It has no accepted row.
   };
   // The time that a search saves if all remaining positions of a block are removed.
@@ -79,6 +86,11 @@ class FilterPlan {
   void look_up_next_condition(WorkCost& cost);
   void finish_bitmaps(WorkCost& cost);
   void schedule_next_step();
+  // Returns the estimated count of accepted rows, or nothing if they cannot be found on runs.
+  std::optional<double> estimate_run_rows(size_t layout_index) const;
+  // Returns nothing if the runs have far more than row_count rows.
+  std::optional<std::vector<RowRun>> find_runs(size_t layout_index, double row_count, WorkCost& cost) const;
+  void select_layout_slots(std::span<const RangeWords> words, WorkCost& cost);
   static Savings estimate_initial_savings(const PartitionScan& scan);
   // Returns how many of the layout's conditions are worth their cost, including the applied ones.
   static size_t choose_condition_count(const LayoutPlan& layout, size_t block, size_t applied_count,

@@ -183,6 +183,13 @@ void ScanOrder::retain_words(std::span<PartitionScan> scans, int32_t min_score) 
   }
 }
 
+std::span<const RangeWords> ScanOrder::list_words(int32_t min_score) {
+  if (min_score > ranking_min_score_) {
+    kernels_.retain_words(words_, min_score);
+  }
+  return words_;
+}
+
 void ScanOrder::find_posting_lists(std::span<PartitionScan> scans) const {
   for (PartitionScan& scan : scans) {
     if (scan.partition->is_mixed()) {

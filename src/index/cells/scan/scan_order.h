@@ -24,6 +24,8 @@ class ScanOrder {
   void take_batch(size_t word_count, int32_t min_score, std::vector<PartitionScan>& scans);
   // Removes the words from such a batch that no longer reach min_score.
   void retain_words(std::span<PartitionScan> scans, int32_t min_score) const;
+  // Returns the words of all ranked partitions that still reach min_score, ordered by layout and partition.
+  std::span<const RangeWords> list_words(int32_t min_score);
 
   // Completes scans that one of the methods above has created, and starts to load their posting lists. Those
   // methods have started to load what this reads.

@@ -29,19 +29,29 @@ std::vector<RowRun> list_accepted_runs(const SearchLayout& layout, const RowFilt
 }
 
 // Each count is first kept two elements after its offset.
-SlotFilter::SlotFilter(const CellLayout& layout, std::span<const RowRun> runs)
-    : offsets_(layout.word_partitions.size() + 2),
-      slots_(std::make_unique_for_overwrite<Slot[]>(count_run_rows(runs) + 1)) {
-  std::vector<uint32_t> first_slots(layout.word_partitions.size());  // Of each word's partition.
-  std::ranges::transform(layout.word_partitions, first_slots.begin(),
-                         [&](uint32_t partition) { return layout.first_tiles[partition] * kTileRowCount; });
-  layout.visit_slots(
-      runs, [counts = &offsets_[2]](LayoutEntry /*row*/, uint32_t slot) { ++counts[slot / kWordSlotCount]; });
-  std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
-  layout.visit_slots(runs, [ends = &offsets_[1], slots = slots_.get(), firsts = first_slots.data()](
-                               LayoutEntry /*row*/, uint32_t slot) {
-    slots[ends[slot / kWordSlotCount]++] = static_cast<Slot>(slot - firsts[slot / kWordSlotCount]);
+SlotFilter::SlotFilter(const CellLayout& layout, std::span<const RowRun> runs,
+                       std::span<const uint8_t> word_flags)
+    : offsets_(layout.first_tiles.size() + 2) {
+  const auto buffer = std::make_unique_for_overwrite<uint32_t[]>(count_run_rows(runs) + 1);
+  uint32_t* end = buffer.get();
+  layout.visit_slots(runs, [&end, flags = word_flags.data()](LayoutEntry /*row*/, uint32_t slot) {
+    *end = slot;
+    end += flags[slot / kWordSlotCount];
   });
+  const std::span layout_slots(buffer.get(), end);
+  const uint32_t* const word_partitions = layout.word_partitions.data();
+  const uint32_t* const first_tiles = layout.first_tiles.data();
+  uint32_t* const offsets = offsets_.data();
+  for (const uint32_t slot : layout_slots) {
+    ++offsets[word_partitions[slot / kWordSlotCount] + 2];
+  }
+  std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+  slots_ = std::make_unique_for_overwrite<Slot[]>(layout_slots.size() + 1);
+  Slot* const slots = slots_.get();
+  for (const uint32_t slot : layout_slots) {
+    const uint32_t partition = word_partitions[slot / kWordSlotCount];
+    slots[offsets[partition + 1]++] = static_cast<Slot>(slot - first_tiles[partition] * kTileRowCount);
+  }
 }
 
 }  // namespace driftless

@@ -1,4 +1,4 @@
-// The slots of the few rows that a filter leaves in one layout, grouped by their words. It lets the
+// The slots of the few rows that a filter leaves in one layout, grouped by their partitions. It lets the
 // kernels skip all others.
 #pragma once
 
@@ -13,16 +13,16 @@ std::vector<RowRun> list_accepted_runs(const SearchLayout& layout, const RowFilt
 
 class SlotFilter {
  public:
-  SlotFilter(const CellLayout& layout, std::span<const RowRun> runs);
+  // word_flags has a byte for each word of the layout. It is 1, or 0 if the word's slots are to be left out.
+  SlotFilter(const CellLayout& layout, std::span<const RowRun> runs, std::span<const uint8_t> word_flags);
 
-  // Returns the slots in some words of the partition. Rows with one vector repeat a slot.
-  std::span<const Slot> get_slots(const Partition& partition, size_t first_word, size_t end_word) const {
-    const uint32_t* const offsets = &offsets_[partition.first_tile / kWordTileCount];
-    return {&slots_[offsets[first_word]], &slots_[offsets[end_word]]};
+  // Rows with one vector repeat a slot.
+  std::span<const Slot> get_slots(size_t partition_index) const {
+    return {&slots_[offsets_[partition_index]], &slots_[offsets_[partition_index + 1]]};
   }
 
  private:
-  std::vector<uint32_t> offsets_;  // By word of the layout, and one more.
+  std::vector<uint32_t> offsets_;  // By partition, and one more.
   std::unique_ptr<Slot[]> slots_;
 };
 
