@@ -31,6 +31,15 @@ A read now waits for readiness and then takes the bytes under that mutex. Asio's
 
 One `ioctl` for each attempt of a write over HTTPS, and an uncontended mutex for each TLS read and write. A read that waits calls `epoll_ctl` instead of a failing `recv`.
 
+That is no measurable cost. One shard with 200,000 passages, TLS and a key ran 3,000 mixed searches/s on eight exclusive cores of an Emerald Rapids virtual machine, in four alternated runs of 5 s.
+The fixed builds refused 0.01% to 0.05%, for [bug 106](bug-106-ambiguous-bounds.md). The answers were not checked.
+
+| Build | Gateway, µs a search | Node | p99, ms |
+|---|---|---|---|
+| 0.3.0 | 582, 616, 564, 595 | 418, 439, 451, 464 | 6.1, 6.6, 10.3, 40.0 |
+| With the fix | 544, 643, 567, 605 | 380, 458, 451, 443 | 6.0, 9.9, 7.1, 11.4 |
+| The same with Asio's own read, and no mutex for it | 574, 580, 578, 614 | 412, 475, 472, 501 | 6.5, 7.2, 17.5, 13.3 |
+
 ## Tests
 
 `tests/security/test_abandoned_tls_requests.py`: a put, also with pipelined requests before the alert, a drain, a declaration and a wall.

@@ -21,4 +21,4 @@ bench/document_costs.py build/driftless DIRECTORY/model passages-cuad.jsonl.gz -
 | Update of about 38,000 passages, ms | 661, 625, 601 | 550, 621, 606 |
 | Delete of as many, ms | 294, 289, 284 | 256, 287, 357 |
 
-The tail and the load with TLS may be slower. The fix of bug 908 changed every TLS read, and has not been timed by itself.
+The load with TLS may be slower. The fix of bug 908 changed every TLS read, but [timed by itself](bug-908-tls-close-notify.md#cost), with two gateway threads instead of one, it leaves the tail as it was.

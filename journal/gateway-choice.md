@@ -54,4 +54,4 @@ A gateway's open requests are its rate times its latency. So with a cost of open
 | 4, and a second request to another gateway after 30 ms, for up to 10% | 1 s | 35, 35 | 81, 82 |
 | The same after 40 ms | 1 s | 34, 34 | 76, 78 |
 
-The exponent is now 4 and the half-life 2 s, in the benchmark and the Python client. With 4 s, a gateway would be avoided for 20 s after one pause. With 8, the best gateways saturate. The second request only added load, and was deleted.
+The exponent is now 4 and the half-life 2 s, in the benchmark and the Python client. With 4 s, a gateway would be avoided for 20 s after one pause. With 8, the best gateways saturate. The second request only added load, and was deleted. [client-hedging.md](client-hedging.md) has the rule that later replaced it.
