@@ -22,7 +22,16 @@ Three alternated runs of 8 s at 2,000 mixed searches/s. Every answer was full, a
 | 0.3.0 | 2.0, 1.9, 1.5 | 108, 108, 133 | 159, 140, 231 | |
 | `--no-hedging` | 2.1, 1.9, 1.8 | 95, 96, 52 | 289, 117, 162 | |
 | **Hedging** | 1.9, 1.8, 1.6 | 20, 15, 16 | 97, 48, 137 | 2.3%, 3.6%, 2.5% |
-WIDE
+
+A second cluster had 32 nodes with 1.5 million passages and three gateways on nine cores, with a stop about every 3 s and a median of 80 ms. Three alternated runs of 10 s at 400 searches/s. None of 600 checked answers was wrong.
+Both variants missed 0.08%, 0.02% and 0.12%, which matches the refusals of [bug 106](bug-106-ambiguous-bounds.md) in other runs.
+
+| Load generator | p50, ms | p99 | Hedged |
+|---|---|---|---|
+| `--no-hedging` | 6.1, 6.0, 5.5 | 207, 46, 31 | |
+| **Hedging** | 7.3, 8.2, 6.1 | 51, 39, 32 | 3.5%, 3.5%, 2.2% |
+
+**There the median rose.** Its cause was not examined. The hedges are further load for cores that all processes shared.
 
 The Python clients sent 300 searches/s for 7 s after a warm-up, on three cores with the servers, and with a stop every 1.5 s. They then aimed at 0.5% of lost hedges.
 

@@ -4,6 +4,7 @@
 
 At full size, a gateway received 115 KB and 109 texts for a search, and its network path took as many cores as its own code. The aim was far fewer bytes and texts, with a second round trip
 for well below 1% of the searches. **That aim was missed. Compression left 40% of the bytes, but cost more than they do, and no safe rule sends far fewer texts.**
+Since bytes proved cheap, large batches now carry their texts too, and need no fetch.
 
 ## What the bytes are
 
@@ -71,6 +72,30 @@ The answers of these runs were not checked. Decompression lands on the search th
 the simulator's `oversubscribed` on 12 gateways had a p99 of 54, 60 and 72 ms with compression, and 52, 60 and 73 without. It would also need cluster version 2. It was dropped.
 
 A real round trip could not be added on one machine, whose kernel lacks `netem`.
+
+## Fewer fetches
+
+A reply had at most 96 spare texts, and the searches beyond that fetched theirs. With k = 100, a batch of 14 reaches that limit, so the searches that a stall had already delayed also got a second round trip. At full size, the p99 of their fetch was 122 ms.
+The limit [came from](search-handoffs.md) the simulator's high cost of a byte. It is now 384.
+
+The simulator ran k = 100 at 6,000/s on 12 gateways, with 1 ns a byte, wake-ups of 0.8 ms and four times the query's cost, which gives about the full size's median. Seeds 1 to 5:
+
+| Limit | Fetches | p50, ms | p99 |
+|---|---|---|---|
+| 96 | 23% to 39% | 46, 51, 61, 47, 72 | 112, 128, 162, 161, 183 |
+| **384** | 0.5% | 44, 46, 58, 45, 66 | 100, 114, 199, 126, 142 |
+| 2,000 | 0.5% | 44, 45, 59, 44, 70 | 107, 117, 216, 117, 150 |
+
+With mixed searches at 9,000/s, fetches fell from between 0.8% and 5% to 0.6%. The p99 was 95, 89, 133, 99 and 138 ms before, and 247, 97, 122, 124 and 132 after, so there is no gain, and the first is unexplained.
+
+The 32 real nodes ran k = 100 at 400/s on ten cores, with `--batch-interval-ms=10`. Their gateway was stopped about every 0.4 s, for a median of 50 ms. Three alternated runs of 6 s, with unchecked answers and at most two misses each:
+
+| Limit | Fetches | KB a search | Gateway, µs | p50, ms | p99 |
+|---|---|---|---|---|---|
+| 96 | 11.6%, 11.4%, 10.8% | 398, 382, 400 | 2,523, 2,505, 2,541 | 16, 13, 21 | 223, 181, 192 |
+| **384** | 0.05%, 0.23%, 0.13% | 434, 412, 421 | 2,447, 2,388, 2,303 | 16, 12, 12 | 240, 157, 204 |
+
+The stops set that p99, and a round trip on one machine costs almost nothing.
 
 ## What stands in the way
 

@@ -17,9 +17,9 @@ constexpr double kMaxRepetitionProbability = 1e-3;
 // than half of it.
 constexpr double kMaxFetchProbability = 0.01;
 constexpr double kMaxPooledFetchProbability = 4e-3;
-// The texts of one reply that are expected to lose the merge. Only a busy gateway has batches with more, and
-// there a fetch costs less than their bytes. See journal/search-handoffs.md.
-constexpr double kMaxSpareTextCount = 96;
+// The texts of one reply that are expected to lose the merge. Only an overloaded gateway has batches with
+// more, and there a fetch costs less than their bytes. See journal/reply-bytes.md.
+constexpr double kMaxSpareTextCount = 384;
 // Only a reply with fewer than k hits shows that its peer has no more.
 constexpr uint32_t kMaxCollapsedScanK = kMaxCollapsedHitCount + 1;
 

@@ -26,8 +26,12 @@ TEST(ScanPlan, asks_for_texts_that_may_lose_the_merge_only_while_a_fetch_would_c
   EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 200).text_count, 3);
 }
 
+TEST(ScanPlan, searches_for_many_hits_need_no_fetch_in_the_batch_after_a_stall) {
+  EXPECT_EQ(plan_node_scan(plan_scan(make_job({.k = 100})), 1.0 / 32, 40).text_count, 10);
+}
+
 TEST(ScanPlan, searches_for_many_hits_cost_the_others_of_their_batch_no_fetch) {
-  std::vector plans(40, ScanPlan{.limits = plan_scan(make_job({.k = 100}))});
+  std::vector plans(80, ScanPlan{.limits = plan_scan(make_job({.k = 100}))});
   plans.front().limits = plan_scan(make_job());
   plan_call(plans, 1.0 / 32);
   EXPECT_EQ(plans.front().limits.text_count, 3);
