@@ -1,5 +1,7 @@
 #include "common/concurrency/pacer.h"
 
+#include <utility>
+
 #include <algorithm>
 #include <span>
 
@@ -84,6 +86,12 @@ void set_urgent_priority() {
 void set_deferrable_priority() {
   set_idle_priority();
   set_work_priority(WorkPriority::kDeferrable);
+}
+
+void pace_thread(WorkPriority priority) {
+  const std::optional<WorkPriority> thread_priority = std::exchange(paced_thread.priority, priority);
+  pace_thread();
+  paced_thread.priority = thread_priority;
 }
 
 void pace_thread() {

@@ -51,5 +51,7 @@ void set_deferrable_priority();
 // has used since its last wait. Background work calls it about once a millisecond, and a ThreadPool after
 // each task. It takes nanoseconds while the budget is unlimited. See Pacer::wait_for_budget about locks.
 void pace_thread();
+// The same with this priority, instead of the thread's.
+void pace_thread(WorkPriority priority);
 
 }  // namespace driftless

@@ -291,8 +291,11 @@ class TableShardStore final : public ShardStore, private TrackedStore {
     if (!has_pack_backlog()) {
       return {};
     }
+    texts_.set_pack_awaited(true);
     const MutexLock lock(maintenance_mutex_);  // Waits for a pack that another thread is writing.
-    return has_pack_backlog() ? texts_.write_next_pack(get_last_version()) : Status();
+    Status status = has_pack_backlog() ? texts_.write_next_pack(get_last_version()) : Status();
+    texts_.set_pack_awaited(false);
+    return status;
   }
 
   void limit_compaction_backlog() {

@@ -26,24 +26,41 @@ bool are_compactions_overdue(const Tables& tables) {
   return tables.find_scarce_free_bytes() || measure_compaction_backlog(tables) > kMaxPacedBacklogBytes;
 }
 
+// A flush starts at db_write_buffer_size. Single writes add half of that within seconds, and a load at once.
+bool is_flush_overdue(const Tables& tables) {
+  uint64_t size_bytes = 0;
+  return !tables.get_database().GetAggregatedIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables,
+                                                         &size_bytes) ||
+         size_bytes > tables.get_database().GetDBOptions().db_write_buffer_size * 3 / 2 ||
+         tables.find_scarce_free_bytes();
+}
+
 }  // namespace
 
-// Only a compaction has IO_LOW, and it loses that when RocksDB delays writes.
+std::shared_ptr<CompactionPacer> CompactionPacer::get_pacer(const Tables& tables) {
+  return std::static_pointer_cast<CompactionPacer>(tables.get_database().GetDBOptions().rate_limiter);
+}
+
+// Only a compaction has IO_LOW, and only a flush IO_HIGH. Both lose that when RocksDB delays writes.
+bool CompactionPacer::is_paced(rocksdb::Env::IOPriority priority) const {
+  return (priority == rocksdb::Env::IO_LOW && !is_overdue_) ||
+         (priority == rocksdb::Env::IO_HIGH && !is_flush_overdue_ && flush_waiter_count_ == 0);
+}
+
 void CompactionPacer::Request(int64_t /*bytes*/, rocksdb::Env::IOPriority priority) {
-  if (priority == rocksdb::Env::IO_LOW && !is_overdue_) {
-    set_work_priority(WorkPriority::kDeferrable);
-    pace_thread();
+  if (is_paced(priority)) {
+    pace_thread(WorkPriority::kDeferrable);
   }
 }
 
 void CompactionMonitor::follow_backlog() {
   set_thread_name("compaction-lag");
-  const auto pacer =
-      std::static_pointer_cast<CompactionPacer>(tables_.get_database().GetDBOptions().rate_limiter);
+  const std::shared_ptr<CompactionPacer> pacer = CompactionPacer::get_pacer(tables_);
   const std::future<void> stopped = stop_signal_.get_future();
   while (stopped.wait_for(kBacklogCheckInterval) == std::future_status::timeout) {
     if (Pacer::get_instance().is_limited()) {
       pacer->set_overdue(are_compactions_overdue(tables_));
+      pacer->set_flush_overdue(is_flush_overdue(tables_));
     }
   }
 }

@@ -1,4 +1,4 @@
-// Paces RocksDB's compactions. Private to this module.
+// Paces RocksDB's compactions and flushes. Private to this module.
 #pragma once
 
 #include <rocksdb/rate_limiter.h>
@@ -11,12 +11,16 @@
 
 namespace driftless {
 
-// RocksDB calls a rate limiter before each write to a table file, without its mutex. Flushes never wait,
-// because they bound the memory of the memtables, and the log would wait for them.
+// RocksDB calls a rate limiter before each write to a table file, without its mutex.
 class CompactionPacer final : public rocksdb::RateLimiter {
  public:
-  // While this is set, compactions do not wait either. Thread-safe.
+  static std::shared_ptr<CompactionPacer> get_pacer(const Tables& tables);
+
+  // These are thread-safe. Overdue work does not wait, nor does a flush while any thread awaits one.
   void set_overdue(bool is_overdue) { is_overdue_ = is_overdue; }
+  void set_flush_overdue(bool is_overdue) { is_flush_overdue_ = is_overdue; }
+  void add_flush_waiters(int count) { flush_waiter_count_ += count; }
+  bool is_paced(rocksdb::Env::IOPriority priority) const;
 
   using RateLimiter::Request;
   void Request(int64_t bytes, rocksdb::Env::IOPriority priority) override;
@@ -30,9 +34,12 @@ class CompactionPacer final : public rocksdb::RateLimiter {
 
  private:
   std::atomic<bool> is_overdue_ = false;
+  std::atomic<bool> is_flush_overdue_ = true;  // For the flush of the recovery.
+  std::atomic<int> flush_waiter_count_ = 0;
 };
 
-// Exempts the compactions of tables from pacing before their backlog delays writes or fills the disk.
+// Exempts the compactions and flushes of tables from pacing before their backlog delays writes, or fills the
+// disk or the memory.
 class CompactionMonitor {
  public:
   explicit CompactionMonitor(const Tables& tables) : tables_(tables) {}

@@ -1,4 +1,5 @@
 #include "storage/tables/tables.h"
+#include "storage/tables/compaction_pacer.h"
 
 #include <rocksdb/convenience.h>
 
@@ -203,7 +204,11 @@ Status Tables::flush_memtables() const {
   std::ranges::transform(opened_.families, families.begin(), [](const auto& family) { return family.get(); });
   rocksdb::FlushOptions options;
   options.allow_write_stall = true;  // Otherwise it may wait for throttled compactions.
-  return check_status(get_database().Flush(options, families));
+  const std::shared_ptr<CompactionPacer> pacer = CompactionPacer::get_pacer(*this);
+  pacer->add_flush_waiters(1);
+  const rocksdb::Status status = get_database().Flush(options, families);
+  pacer->add_flush_waiters(-1);
+  return check_status(status);
 }
 
 // No logged write may follow an unlogged one that a crash can still lose. The first flush shortens the

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "common/concurrency/pacer.h"
 #include "common/concurrency/parallel.h"
 #include "storage/shard/store_rows.h"
 #include "storage/tables/row_cursor.h"
@@ -522,6 +523,10 @@ Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
       groups[index] = read_unpacked_group(begin + index * kGroupVersionCount).map([&](TextRows rows) {
         return compress_group(*compressor_, std::move(rows));
       });
+      // Small writes leave no blocks. They fill a pack slowly, and all replicas reach its end at once.
+      if (!has_backlog && blocks->empty() && !is_pack_awaited_) {
+        pace_thread(WorkPriority::kDeferrable);
+      }
     }
   });
   for (const Result<CompressedGroup>& group : groups) {

@@ -6,6 +6,7 @@
 // holds. Rows are slow to read, so searches use the tail pack, a temporary copy of most of them.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <set>
 #include <span>
@@ -66,6 +67,8 @@ class TextStore {
   bool has_pack_to_write(Version last_version) const;
   // Creates or rewrites one pack, if there is one to write.
   [[nodiscard]] Status write_next_pack(Version last_version);
+  // While this is set, write_next_pack() does not pause for searches. Thread-safe.
+  void set_pack_awaited(bool is_awaited) { is_pack_awaited_ = is_awaited; }
   // Stores the replacements durably: in a rewritten pack or, if read errors prevent that, in its patch.
   [[nodiscard]] Status replace_texts(uint64_t pack_index, TextReplacements replacements);
 
@@ -129,6 +132,7 @@ class TextStore {
   // That of the last pack. It is kept while packs are being written.
   std::shared_ptr<const TextCompressor> compressor_;
   bool is_compressor_idle_ = false;
+  std::atomic<bool> is_pack_awaited_ = false;
   bool has_unsynced_purge_ = true;
 };
 
