@@ -487,7 +487,8 @@ Status TextStore::check_dictionary(const TextDictionaryPointer& dictionary) {
 
 // Prefers the pack's own dictionary, and then that of the nearest earlier pack.
 Result<TextDictionaryPointer> TextStore::choose_dictionary(uint64_t pack_index,
-                                                           const TextReplacements& replacements) {
+                                                           const TextReplacements& replacements,
+                                                           bool may_train_rival) {
   const std::shared_ptr<const PackList> packs = get_packs();
   uint64_t end_index = std::min<uint64_t>(pack_index + 1, packs->size());
   while (end_index > 0 && !is_usable((*packs)[end_index - 1]->get_dictionary())) {
@@ -495,7 +496,7 @@ Result<TextDictionaryPointer> TextStore::choose_dictionary(uint64_t pack_index,
   }
   Result<TextDictionaryPointer> dictionary =
       end_index > 0 ? (*packs)[end_index - 1]->get_dictionary() : nullptr;
-  if (end_index <= pack_index) {
+  if (end_index <= pack_index && (may_train_rival || !*dictionary)) {
     dictionary =
         choose_pack_dictionary(pack_index, std::max<uint64_t>(pack_index + 1, packs->size()), *dictionary,
                                [&](Version version) { return read_live_group(version, replacements); });
@@ -509,13 +510,17 @@ Result<TextDictionaryPointer> TextStore::choose_dictionary(uint64_t pack_index,
 }
 
 Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
-  const Result<TextDictionaryPointer> dictionary = choose_dictionary(pack_index, {});
+  const std::shared_ptr<const BlockList> blocks = get_blocks();
+  // Small writes leave no blocks. They fill a pack slowly, and all replicas reach its end at once.
+  const bool has_small_writes = blocks->empty();
+  // A training takes seconds without a pause, and a later pack repeats the attempt.
+  const Result<TextDictionaryPointer> dictionary =
+      choose_dictionary(pack_index, {}, !(has_small_writes && Pacer::get_instance().is_limited()));
   DRIFTLESS_RETURN_IF_ERROR(dictionary);
   const auto writer = TextPackWriter::create(tables_, shard_, pack_index, *dictionary);
   DRIFTLESS_RETURN_IF_ERROR(writer);
   const Version begin = pack_index * kPackVersionCount;
   const Version end = begin + kPackVersionCount;
-  const std::shared_ptr<const BlockList> blocks = get_blocks();
   std::vector<Result<CompressedGroup>> groups(kPackVersionCount / kGroupVersionCount);
   const size_t groups_per_thread = groups.size() / (has_backlog ? kMaxPackThreadCount : 1);
   run_in_parallel(groups.size(), groups_per_thread, [&](size_t first, size_t count) {
@@ -523,8 +528,7 @@ Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
       groups[index] = read_unpacked_group(begin + index * kGroupVersionCount).map([&](TextRows rows) {
         return compress_group(*compressor_, std::move(rows));
       });
-      // Small writes leave no blocks. They fill a pack slowly, and all replicas reach its end at once.
-      if (!has_backlog && blocks->empty() && !is_pack_awaited_) {
+      if (has_small_writes && !has_backlog && !is_pack_awaited_) {
         pace_thread(WorkPriority::kDeferrable);
       }
     }

@@ -103,7 +103,8 @@ class TextStore {
   [[nodiscard]] Status check_dictionary(const TextDictionaryPointer& dictionary);
   // Also sets compressor_.
   [[nodiscard]] Result<TextDictionaryPointer> choose_dictionary(uint64_t pack_index,
-                                                                const TextReplacements& replacements);
+                                                                const TextReplacements& replacements,
+                                                                bool may_train_rival = true);
   // Deletes the dictionaries that no pack uses, and what a crash has left behind.
   [[nodiscard]] Status remove_unused_files() const;
   void set_tail_pack(std::shared_ptr<const TextPack> pack, Version end);
