@@ -281,7 +281,7 @@ class TableShardStore final : public ShardStore, private TrackedStore {
   }
 
   bool has_pack_backlog() const {
-    const size_t max_pending_count = TextBlock::has_ample_memory() ? kMaxPendingPackCount : 1;
+    const size_t max_pending_count = TextBlock::has_free_memory() ? kMaxPendingPackCount : 1;
     return (get_last_version() + 1) / kPackVersionCount >= texts_.get_packs()->size() + max_pending_count;
   }
 

@@ -10,9 +10,6 @@ namespace {
 
 // Enough for the unfinished packs of about 20 shards.
 constexpr size_t kMaxTotalBytes = size_t{128} << 20;
-// A block that outlives its memtable is flushed and compacted, so many shards should not all have pending
-// packs.
-constexpr size_t kMaxAmpleBytes = size_t{48} << 20;
 
 std::atomic<size_t> total_bytes = 0;
 
@@ -33,10 +30,6 @@ TextBlock::~TextBlock() {
 
 bool TextBlock::has_free_memory() {
   return total_bytes < kMaxTotalBytes;
-}
-
-bool TextBlock::has_ample_memory() {
-  return total_bytes < kMaxAmpleBytes;
 }
 
 Result<std::shared_ptr<const TextBlock>> TextBlock::load(const Tables& tables, LogPosition position,

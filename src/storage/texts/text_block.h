@@ -28,8 +28,6 @@ class TextBlock {
 
   // Whether the blocks of this process are below their memory limit.
   static bool has_free_memory();
-  // Whether they are so far below it that a shard may have several pending packs.
-  static bool has_ample_memory();
   // value is a serialized TextBlockRow.
   [[nodiscard]] static Result<std::shared_ptr<const TextBlock>> load(const Tables& tables,
                                                                      LogPosition position,
