@@ -3,6 +3,7 @@
 import contextlib
 import json
 import queue
+import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler
@@ -10,6 +11,7 @@ from http.server import BaseHTTPRequestHandler
 import pytest
 from driftless import Client, RequestError, hedging
 from driftless.hedging import HedgePolicy
+from support.binary import run_driftless
 from support.http_server import serve_http
 
 TIMEOUT_S = 30
@@ -20,14 +22,16 @@ TIMEOUT_MS = 60_000
 class SearchServers:
     """The first request waits for resume_event. An answer's space tells which request it is for."""
 
-    def __init__(self, stack):
+    def __init__(self, stack, ssl_context=None):
         self.arrivals = queue.Queue()
         self.responses = queue.Queue()
         self.resume_event = threading.Event()
         self.first_status = self.later_status = 200
         self.is_later_partial = False
         self._first_lock = threading.Lock()
-        self.urls = [stack.enter_context(serve_http(self.create_handler(index))) for index in range(2)]
+        self.urls = [
+            stack.enter_context(serve_http(self.create_handler(index), ssl_context)) for index in range(2)
+        ]
         stack.callback(self.resume_event.set)
 
     def create_handler(self, index):
@@ -65,10 +69,15 @@ class SearchServers:
 
 
 @pytest.fixture
-def servers(both_clients, monkeypatch):
+def stack(both_clients, monkeypatch):
     monkeypatch.setattr(hedging, "MAX_CHECK_DELAY_S", TIMEOUT_S)  # A busy machine delays every check.
     with contextlib.ExitStack() as stack:
-        yield SearchServers(stack)
+        yield stack
+
+
+@pytest.fixture
+def servers(stack):
+    return SearchServers(stack)
 
 
 @pytest.fixture
@@ -85,6 +94,16 @@ def test_second_gateway_answers_a_stalled_search_and_gets_the_next(servers, star
     assert first_request == hedge_request
     start_search().result(TIMEOUT_S)
     assert servers.arrivals.get()[0] == hedge_index
+
+
+def test_tls_session_ticket_is_no_response(stack, tmp_path):
+    run_driftless("certificates", "create", "--authority", tmp_path / "authority", "--output", tmp_path)
+    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_context.load_cert_chain(tmp_path / "member.crt", tmp_path / "member.key")
+    servers = SearchServers(stack, server_context)
+    with Client(servers.urls, ssl_context=ssl.create_default_context(cafile=tmp_path / "ca.crt")) as client:
+        for _ in range(2):
+            assert client.search("text", timeout_ms=TIMEOUT_MS).space == "later"
 
 
 @pytest.mark.parametrize(("status", "is_partial"), [(200, True), (429, False), (503, False), (403, False)])
