@@ -25,3 +25,9 @@ The cost is that the backlog drains more slowly. At 900 writes/s the gain was wi
 without the window, and 26 to 58 ms with it, beside up to 71 ms at the moment of the pause itself.
 
 The window counts entries, not bytes, so it does not shorten the fence's wait during a bulk load.
+
+## 512 entries
+
+Scans no longer wait for the backlog ([scan-fence.md](scan-fence.md)), so the window now protects only gets, counts and lists. But an entry stays in it for
+two round trips, a sync and an apply, and that limited a shard's rate. [write-burst.md](write-burst.md#one-shard) has the measurements. With 512 entries, a get after a
+failover may wait for about 50 ms of applying instead of 13 (calculated).
