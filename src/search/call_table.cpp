@@ -208,6 +208,7 @@ void CallTable::receive_reply(TimePoint now, Call& call, QueryReply reply) {
     call.load->record_latency(now, call.request, call.shards->size());
     record_threshold(round, (*call.plans)[reply.query_index].limits, reply);
   }
+  call.load->record_outcome(std::ranges::any_of(reply.excluded, is_caused_by_load, &ShardExclusion::reason));
   record_refusals(now, call, round.get_routes(), reply);
   for (SearchHit& hit : reply.hits) {
     hit.node = call.node;

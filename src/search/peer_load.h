@@ -40,6 +40,8 @@ class PeerLoad {
   void record_message(TimePoint now);
   // node_time is ScanReplies::elapsed, which excludes the network.
   void record_node_time(Duration node_time) { last_node_time_ = node_time; }
+  // Call it for each reply to a query.
+  void record_outcome(bool is_refused_for_load) { is_refusing_for_load_ = is_refused_for_load; }
   // Call it once for each request.
   void record_end(TimePoint now, const Status& status);
   // This process has not run for `duration` until now. That time does not count as the peer's silence.
@@ -56,6 +58,10 @@ class PeerLoad {
   // Returns the expected latency of a further request. Peers that are compared need the same
   // usual_unit_count. By its own, a peer that has been getting little would look overloaded by any request.
   Duration estimate_latency(TimePoint now, size_t unit_count, double usual_unit_count) const;
+  // Whether it is not stalled, and its last reply had no refusal that load causes.
+  bool is_accepting(TimePoint now) const {
+    return !is_refusing_for_load_ && !failure_time_ && !is_stalled(now);
+  }
   // Whether the peer has had open requests, and has sent nothing, for unusually long.
   bool is_silent(TimePoint now) const;
   // Whether it is silent, and has had the time to answer a ping.
@@ -90,6 +96,7 @@ class PeerLoad {
   std::optional<TimePoint> unanswered_ping_time_;  // Of the first ping since the last message.
   std::optional<TimePoint> failure_time_;          // Set until the next message.
   bool is_failure_caused_by_load_ = false;
+  bool is_refusing_for_load_ = false;
 };
 
 }  // namespace driftless

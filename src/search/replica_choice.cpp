@@ -120,8 +120,13 @@ Duration ReplicaChooser::estimate_latency(TimePoint now, const RouteTable& route
 
 ShardCandidates ReplicaChooser::prefer_accepting_replicas(TimePoint now, const RouteTable& routes,
                                                           ShardCandidates candidates) {
-  const ReplicaMask accepting_replicas =
-      candidates.replicas & ~get_refusing_replicas(now, routes, candidates.set);
+  const ReplicaMask refusing_replicas = get_refusing_replicas(now, routes, candidates.set);
+  if (refusing_replicas == 0) {
+    return candidates;
+  }
+  // A lost node refuses nothing.
+  const ReplicaMask accepting_replicas = candidates.replicas & ~refusing_replicas &
+                                         ~find_replicas(now, routes, candidates.set, &PeerLoad::is_stalled);
   return {candidates.set, accepting_replicas != 0 ? accepting_replicas : candidates.replicas};
 }
 

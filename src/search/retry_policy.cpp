@@ -129,15 +129,28 @@ std::vector<ShardCandidates> RetryPolicy::select_requests(TimePoint now, Round& 
       continue;
     }
     const bool is_overloaded = state.reason == proto::EXCLUSION_OVERLOADED;
-    if (route.get_candidates(state.tried_replicas) == 0 && state.transient_refusals != 0 && !is_overloaded &&
-        has_backoff_ended) {
+    // A replica that was only delayed is a better candidate than one that is down.
+    const ReplicaMask skipped_replicas =
+        state.transient_refusals != 0 && !is_overloaded
+            ? chooser_.find_replicas(now, round.get_routes(), set, &PeerLoad::may_be_down) &
+                  ~state.transient_refusals
+            : 0;
+    if (route.get_candidates(state.tried_replicas | skipped_replicas) == 0 && state.transient_refusals != 0 &&
+        !is_overloaded && has_backoff_ended) {
       state.tried_replicas &= ~std::exchange(state.transient_refusals, 0);
       state.needs_request = state.needs_budget = true;
       round.backoff_end_time = now + std::min((now - round.start_time) / 4, objective_.get_stall_timeout()) +
                                objective_.get_check_interval();
     }
-    const ReplicaMask candidates = state.needs_request ? route.get_candidates(state.tried_replicas) : 0;
-    if (candidates != 0 && (!state.needs_budget || try_charge_group(set))) {
+    ReplicaMask candidates =
+        state.needs_request ? route.get_candidates(state.tried_replicas | skipped_replicas) : 0;
+    // The searches that a delay has held up would otherwise drain the budget for seconds after its end.
+    const ReplicaMask free_candidates =
+        candidates != 0 && state.needs_budget && !is_overloaded
+            ? candidates & chooser_.find_replicas(now, round.get_routes(), set, &PeerLoad::is_accepting)
+            : 0;
+    candidates = free_candidates != 0 ? free_candidates : candidates;
+    if (candidates != 0 && (!state.needs_budget || free_candidates != 0 || try_charge_group(set))) {
       // Replicas that will probably refuse are asked all at once.
       const bool asks_all = round.kind == RoundKind::kScan && route.is_reported_unverified();
       for (ReplicaMask rest = candidates; rest != 0; rest &= ~requests.back().replicas) {

@@ -482,6 +482,30 @@ TEST_F(CoordinatorTest, retries_after_delays_stay_within_the_budget_and_their_se
   EXPECT_EQ(count_full_answers(), 100);
 }
 
+TEST_F(CoordinatorTest, delayed_searches_end_soon_after_the_delay_whatever_the_budget) {
+  const TimePoint recovery_time = now + 300ms;
+  get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+    return now < recovery_time ? QueryBehavior{1ms, {{scan.shards->front(), proto::EXCLUSION_DELAYED}}}
+                               : QueryBehavior{1ms};
+  };
+  EXPECT_LE(run_searches(500), 450ms);
+  EXPECT_EQ(count_full_answers(), 500);
+}
+
+TEST_F(CoordinatorTest, refusals_for_a_delay_send_no_search_to_a_node_that_is_down) {
+  silent_node = "2";
+  get_behavior = [](const SendScan& scan, const ScanPlan&) {
+    return scan.shards->front() == ShardId{0} && scan.search_age < 20ms
+               ? QueryBehavior{1ms, {{ShardId{0}, proto::EXCLUSION_DELAYED}}}
+               : QueryBehavior{1ms};
+  };
+  run_searches(100);
+  EXPECT_GT(std::exchange(query_counts[silent_node], 0), 0);
+  run_searches(20);
+  EXPECT_EQ(count_full_answers(), 20);
+  EXPECT_EQ(query_counts[silent_node], 0);
+}
+
 TEST_F(CoordinatorTest, a_retry_tells_its_node_how_long_the_search_has_waited) {
   get_behavior = [](const SendScan& scan, const ScanPlan&) {
     return scan.search_age < 50ms ? QueryBehavior{20ms, {{scan.shards->front(), proto::EXCLUSION_DELAYED}}}
