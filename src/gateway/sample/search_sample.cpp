@@ -18,8 +18,8 @@
 namespace driftless {
 namespace {
 
-// More work hardly lowers the threshold. See journal/search-sample.md.
-constexpr WorkCost kMaxSearchCost = std::chrono::microseconds(250);
+// More work hardly lowers the threshold. See journal/conjunctions.md.
+constexpr WorkCost kMaxSearchCost = std::chrono::microseconds(500);
 // Parsing a longer filter would take as long as the search.
 constexpr size_t kMaxFilterBytes = size_t{4} << 10;
 
