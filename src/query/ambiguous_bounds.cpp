@@ -4,6 +4,7 @@
 #include <absl/time/civil_time.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "query/typed_intervals.h"
@@ -14,6 +15,8 @@ namespace {
 struct IntegerInterval {
   int64_t begin = 0;
   int64_t end = INT64_MAX;
+
+  auto operator<=>(const IntegerInterval&) const = default;
 };
 
 // The years for which is_usual_year() holds.
@@ -22,6 +25,7 @@ constexpr std::array kUsualYearRanges{IntegerInterval{1800, 2200},
                                       IntegerInterval{kNeverYear, kNeverYear + 1}};
 constexpr int kLeapYear = 2000;
 constexpr int64_t kMaxRunLength = 400;  // The years of one range.
+constexpr int64_t kMaxDayRunLength = 31;
 
 struct BoundReadings {
   IntegerInterval amounts;
@@ -57,7 +61,7 @@ UnixNanoseconds convert_civil_time(absl::CivilSecond time) {
 
 class AmbiguityFinder {
  public:
-  explicit AmbiguityFinder(std::vector<AttributeInterval>& intervals, const BoundReadings& readings)
+  explicit AmbiguityFinder(std::vector<IntegerInterval>& intervals, const BoundReadings& readings)
       : intervals_(intervals), readings_(readings) {}
 
   // get_period(index) returns a civil year, month or day, and get_number(period) its spelling. Both ascend
@@ -111,27 +115,23 @@ class AmbiguityFinder {
       while (begin < end) {
         const int64_t first_index = begin;
         const int64_t first_number = get_number(first_index);
-        const auto offsets = std::views::iota(0, static_cast<int>(std::min(end - begin, kMaxRunLength)));
+        // Only years have longer runs than days, and a number is expensive to compute.
+        const bool is_long = end - begin > kMaxDayRunLength &&
+                             get_number(first_index + kMaxDayRunLength) == first_number + kMaxDayRunLength;
+        const auto offsets = std::views::iota(
+            0, static_cast<int>(std::min(end - begin, is_long ? kMaxRunLength : kMaxDayRunLength)));
         const int64_t count =
             std::ranges::partition_point(
                 offsets,
                 [&](int offset) { return get_number(first_index + offset) == first_number + offset; }) -
             offsets.begin();
-        add_integers(first_number, first_number + count - 1);
+        intervals_.push_back({first_number, first_number + count});
         begin += count;
       }
     }
   }
 
-  void add_integers(int64_t first, int64_t last) {
-    const auto make_point = [](int64_t number) {
-      return NumberInterval::make_point(parse_decimal(std::to_string(number)).value_or(Decimal()));
-    };
-    add_numbers(intervals_, {last <= kNeverYear ? AttributeType::kFourDigitNumber : AttributeType::kNumber},
-                {make_point(first).begin, make_point(last).end});
-  }
-
-  std::vector<AttributeInterval>& intervals_;
+  std::vector<IntegerInterval>& intervals_;
   const BoundReadings& readings_;
   const absl::CivilDay begin_day_{absl::CivilSecond() + get_unix_seconds(readings_.times.begin)};
   const absl::CivilDay end_day_{absl::CivilSecond() + get_unix_seconds(readings_.times.end)};
@@ -165,18 +165,33 @@ void add_ambiguous_dates(AmbiguityFinder& finder, const IntegerInterval& years) 
   }
 }
 
+void add_integers(std::vector<AttributeInterval>& intervals, const IntegerInterval& integers) {
+  const auto make_point = [](int64_t number) {
+    return NumberInterval::make_point(parse_decimal(std::to_string(number)).value_or(Decimal()));
+  };
+  const int64_t last = integers.end - 1;
+  add_numbers(intervals, {last <= kNeverYear ? AttributeType::kFourDigitNumber : AttributeType::kNumber},
+              {make_point(integers.begin).begin, make_point(last).end});
+}
+
 }  // namespace
 
 std::vector<AttributeInterval> list_ambiguous_numbers(std::span<const Bound> bounds) {
-  std::vector<AttributeInterval> intervals;
+  std::vector<IntegerInterval> numbers;
   for (const DateOrder order : kDateOrders) {
     if (const std::optional<BoundReadings> readings = read_bounds(bounds, order)) {
-      AmbiguityFinder finder(intervals, *readings);
+      AmbiguityFinder finder(numbers, *readings);
       for (const IntegerInterval& years : kUsualYearRanges) {
         add_ambiguous_dates(finder, years);
       }
     }
   }
+  // Numbers are much faster to sort than attributes, and the orders repeat many.
+  std::ranges::sort(numbers);
+  numbers.erase(std::ranges::unique(numbers).begin(), numbers.end());
+  std::vector<AttributeInterval> intervals;
+  intervals.reserve(numbers.size());
+  std::ranges::for_each(numbers, std::bind_front(add_integers, std::ref(intervals)));
   return intervals;
 }
 

@@ -26,8 +26,12 @@ constexpr std::string_view kWideningOption = "is_widened";
 
 // Returns the union as sorted, disjoint and non-empty intervals.
 Intervals merge_intervals(Intervals intervals) {
-  std::ranges::sort(intervals);
+  // The lists mostly consist of a few sorted parts, for which a merge sort compares far fewer strings.
+  if (!std::ranges::is_sorted(intervals)) {
+    std::ranges::stable_sort(intervals);
+  }
   Intervals merged;
+  merged.reserve(intervals.size());
   for (AttributeInterval& interval : intervals) {
     if (!merged.empty() && interval.begin <= merged.back().end) {
       merged.back().end = std::max(merged.back().end, interval.end);
