@@ -39,6 +39,20 @@ Now only consecutive dates share an interval, which raises a search with a month
 Such a bound adds some hundred intervals to its condition. On 20,000 passages and a busy machine, the median of 200 searches was 2.9 ms with `gte 20220101`, and 1.2 ms with `20220101.0`.
 With a binary search in each of the 732 sequences of days, it was 6.3 ms. A declared field costs nothing more.
 
+## On a large node
+
+Each segment looked up and copied all of those intervals, so a search that did not fail early took far longer on 30 million rows. A dictionary now divides the intervals in halves until none has an attribute
+near it, the filter of the undecided rows is built once with its cheap conditions first, and the numbers are sorted as integers. The times are ms on one thread, from the harness of [conjunctions.md](conjunctions.md).
+
+| Filter on `amount` | Before | After the lookups | After the sorting |
+|---|---|---|---|
+| 20220101 to 20231231, with two narrow conditions | 69, 70, 69 | 1.5, 1.4, 1.4 | 1.2, 1.1, 1.1 |
+| 11893 to 11985, with them | 224, 223, 225 | 3.5, 3.6, 3.7 | Not measured |
+| The former alone, which gets the 400 | 1.9, 1.9, 1.9 | 0.9, 0.9, 0.9 | 0.7, 0.7, 0.7 |
+| Parsing 400 random bounds of that kind, with equal results | | 4.6, 4.3, 4.1 | 2.7, 2.5, 2.4 |
+
+There, 13 of 30,000 mixed searches got the 400. That is too few for the p99, but nearly half of the misses that the objective allows. The benchmark now follows the manual, and writes its amounts with a decimal point.
+
 ## Tests
 
 `tests/api/test_ambiguous_bounds.py`. `test_a_range_matches_the_readable_dates_in_it` expected a bound such as 9998 to match undeclared dates, against the manual, and now expects the 400.
