@@ -28,13 +28,6 @@ constexpr Duration kMetricsInterval = std::chrono::milliseconds(500);
 constexpr size_t kTextRepairThreadCount = 2;
 constexpr size_t kMaxQueuedRequestCount = 1024;
 
-// A step may hold the locks of a replica, so only its end waits for the budget.
-void pace_step(WorkPriority priority) {
-  set_work_priority(priority);
-  pace_thread();
-  set_work_priority(std::nullopt);
-}
-
 }  // namespace
 
 class VectorManager::State {
@@ -242,7 +235,7 @@ class VectorManager::State {
         wake_workers();
       }
       if (has_worked) {
-        pace_step(priority);
+        pace_thread(priority);  // Not within the step, which may hold the locks of a replica.
       }
       return has_worked;
     };
@@ -278,7 +271,7 @@ class VectorManager::State {
     run_next_step(replicas, next_text_scrub_index_, &ManagedReplica::run_text_scrub_step);
     next_scrub_time_ = start_time + std::max(kScrubStepInterval,
                                              kScrubIntervalFactor * (get_thread_cpu_time() - start_cpu_time));
-    pace_step(WorkPriority::kUrgent);  // It finds the damage that searches would return.
+    pace_thread(WorkPriority::kUrgent);  // It finds the damage that searches would return.
   }
 
   // Runs step on the next replica, in rotation, that has work for it.

@@ -300,7 +300,7 @@ void ReplicaDriver::write_next_pack() {
 void ReplicaDriver::poll_word_index() {
   if (data_ && !is_building_word_index_ &&
       data_->store->poll_word_index(environment_.apply_queue.has_recent_backlog() ||
-                                    !data_->check_restore_finished())) {
+                                    environment_.is_storing_in_bulk() || !data_->check_restore_finished())) {
     build_word_segment();
   }
 }
