@@ -51,13 +51,13 @@ A conjunction that accepts 0.8% does this on average, in about 450 µs:
 | Work | Count | Cost |
 |---|---|---|
 | Partitions, and their posting lists | 141, 550 | A TLB miss for each list |
-| Words in stage 1, and groups in stage 2 | 1,360, 2,950 | About 30 and 15 ns |
+| Words in stage 1, and groups in stage 2 | 1,360, 2,950 | About 35 and 15 ns |
 | Tiles in stage 3, and their postings | 1,630, 2,000 | About 15 and 20 ns |
 | Masks | Up to 17,000 positions a partition | A third of the time |
 | Rows that are tested | 12 | 1 to 2 µs, in about ten dependent misses |
 
 **A new page costs about 35 ns even in a loop that only prefetches,** although the layout has huge pages. The samples fall on the first prefetch of each page, so the host probably maps small ones. Such loops are a fifth
-of the time here, and [on Zen 3](node-processor-time.md#the-roofline) a page cost 100 ns. No function has over 10%.
+of the time here, and [on Zen 3](node-processor-time.md#the-roofline) a page cost 100 ns. No function has over 12%.
 
 Free masks would not close the gap. One narrow condition has nearly free masks, and from 0.1% to 0.6% it took 370 to 425 µs without a threshold, against about 150 without a filter. The rest is the weaker limit: the fifth document
 among 0.5% of the rows is as far as the thousandth among all. Given its final limit in advance, a conjunction took 5% less, and given its best hit 27% less.
