@@ -190,14 +190,17 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
     if (query.has_after()) {
       request.cursor = {SpaceId{message.space()}, query.after().distance(), query.after().id()};
     }
-    queries.push_back({std::move(request),
-                       query.vector(),
-                       {query.k(), query.text_count(), decode_threshold(query), /*may_guess=*/false,
-                        query.max_document_count()}});
-    queries.back().limits.sampled_distances.assign(query.sampled_distances().begin(),
-                                                   query.sampled_distances().end());
+    DecodedScanQuery& decoded = queries.emplace_back();
+    decoded.request = std::move(request);
+    decoded.vector = query.vector();
+    decoded.limits.k = query.k();
+    decoded.limits.text_count = query.text_count();
+    decoded.limits.threshold = decode_threshold(query);
+    decoded.limits.max_document_count = query.max_document_count();
+    decoded.limits.sampled_distances.assign(query.sampled_distances().begin(),
+                                            query.sampled_distances().end());
     if (query.distance_limit() != 0) {
-      queries.back().max_distance = query.distance_limit() - 1;
+      decoded.max_distance = query.distance_limit() - 1;
     }
   }
   for (const proto::WitnessedText& witnessed : message.witnessed_texts()) {
