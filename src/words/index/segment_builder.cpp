@@ -215,6 +215,7 @@ class WordSegmentBuilder::State {
     write_edge_words(WordTermKind::kFirstWord, first_words_, sorted_words, version_count, writer);
     for (const WordId word : sorted_words) {
       writer.append_term(make_term(WordTermKind::kWord, words_.get_word(word)), word_lists.get_list(word));
+      pace_thread();
     }
     return verify_word_characters(characters_).map([&] { return writer.take_bytes(); });
   }
