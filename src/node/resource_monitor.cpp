@@ -6,6 +6,7 @@
 
 #include "common/concurrency/core_quota.h"
 #include "membership/node_resources.h"
+#include "node/dirty_pages.h"
 
 namespace driftless {
 namespace {
@@ -17,10 +18,6 @@ constexpr Duration kMinListingInterval = std::chrono::seconds(1);
 constexpr Duration kMaxListingInterval = std::chrono::seconds(30);
 // Longer than the wait of a snapshot for disk space.
 constexpr Duration kSnapshotFailureRetention = std::chrono::seconds(30);
-
-uint64_t read_anonymous_bytes() {
-  return read_kernel_counter("/proc/self/status", "RssAnon:") << 10;
-}
 
 // Leaves resources unchanged if the listing fails, as it may when a replica is being deleted.
 void measure_database_files(const std::filesystem::path& directory, proto::NodeResources& resources) {
@@ -80,8 +77,8 @@ void ResourceMonitor::measure_resources() {
     resources.set_disk_size_bytes(disk.capacity);
     resources.set_disk_free_bytes(disk.available);
   }
-  dirty_page_limiter_.limit_dirty_pages(read_anonymous_bytes());
-  resources.set_memory_used_bytes(read_anonymous_bytes());
+  limit_dirty_pages(resources.memory_used_bytes());
+  resources.set_memory_used_bytes(read_kernel_counter("/proc/self/status", "RssAnon:") << 10);
   resources.set_memory_free_bytes(read_available_memory_bytes());
   has_room_for_upgrade_ =
       get_upgrade_disk_shortage_bytes(resources) == 0 && get_upgrade_memory_shortage_bytes(resources) == 0;

@@ -8,7 +8,6 @@
 #include "common/concurrency/event_loop.h"
 #include "common/concurrency/mutex.h"
 #include "common/types.h"
-#include "node/dirty_pages.h"
 #include "proto/control.pb.h"
 
 namespace driftless {
@@ -31,9 +30,7 @@ class ResourceMonitor {
   void measure_resources();
 
   const std::filesystem::path database_directory_;
-  // These two are used on the loop's thread.
-  TimePoint next_listing_time_;
-  DirtyPageLimiter dirty_page_limiter_;
+  TimePoint next_listing_time_;  // Used on the loop's thread.
   std::atomic<bool> has_room_for_upgrade_ = true;
   std::atomic<bool> has_room_for_bulk_changes_ = true;
   mutable Mutex mutex_;
