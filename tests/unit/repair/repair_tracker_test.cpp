@@ -182,6 +182,15 @@ TEST(VersionSet, replicas_claim_disjoint_chunks_and_split_those_of_a_lost_one) {
   }
 }
 
+TEST(ChunkRanking, gives_a_replica_long_runs_of_chunks) {
+  const ChunkRanking ranking{1, 3};
+  size_t run_count = 0;
+  for (uint64_t chunk_index = 1; chunk_index < 3000; ++chunk_index) {
+    run_count += ranking.get_own_rank(chunk_index) != ranking.get_own_rank(chunk_index - 1) ? 1 : 0;
+  }
+  EXPECT_LT(run_count, 100);
+}
+
 TEST(ReturnLimiter, refuses_only_on_an_overloaded_node_just_after_a_large_replica_returns) {
   ReturnLimiter limiter;
   const auto get_short_delay = []() -> Duration { return std::chrono::milliseconds(1); };
