@@ -33,6 +33,8 @@ Both variants missed 0.08%, 0.02% and 0.12%, which matches the refusals of [bug 
 
 **There the median rose.** Its cause was not examined. The hedges are further load for cores that all processes shared.
 
+Under overload, at 9,000 searches/s on five cores without stops, 47%, 77% and 54% of the answers were full without hedges, and 58%, 55% and 61% with them. Under 2% were hedged. That noise would hide a small loss.
+
 The Python clients sent 300 searches/s for 7 s after a warm-up, on three cores with the servers, and with a stop every 1.5 s. They then aimed at 0.5% of lost hedges.
 
 | Client | p99, ms | p99.9 | Processor time of a search, µs |
