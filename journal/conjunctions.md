@@ -29,6 +29,8 @@ The queries of this table were not used for tuning, except to confirm the sample
 | The search of the sample: conjunctions | 528, 452, 424 | 480, 464, 449 | 608, 607, 588 |
 | The same: mixed | 280, 317, 252 | 289, 306, 253 | 346, 380, 305 |
 
+Small nodes gain nothing. With 2 million and 100,000 rows and no threshold, each kind of filter, k = 1,000 and the portable kernels were within 3% of 0.3.0.
+
 Each change was also turned off by itself, in five alternated passes over all conjunctions. With all of them, the mean was 466 µs and p99 2,546.
 
 | Change | Mean and p99 without it | Where it gains most |
