@@ -44,7 +44,7 @@ At `41f7d39`, each of three drifted replicas re-embedded everything, answered on
 Replicas now rank themselves for each chunk of 1,024 versions by rendezvous hashing, postpone a chunk by 512 chunks per rank,
 and embed only what no peer has. Fixed thirds would wait for the slowest replica, and an assignment by the primary needs a
 protocol for failures; neither was built. Equal nodes embedded 1.61 million passages each. With one slow node the split was
-0.95, 2.16 and 2.18 million.
+0.95, 2.16 and 2.18 million. [A rotation over runs of chunks](repair-waits.md) has since replaced the hashing.
 
 Sharing alone was not enough, because embedding was a small part of the cost. The steps, on three nodes with 8 virtual cores,
 under mixed traffic, from the fault's reply until every replica had its layouts (`bench/fleet --steps storm`, one run each):
