@@ -69,9 +69,7 @@ The storm had 11 ms, and then 35 and 63 ms at the return, with 0.25% missed and 
 
 ## Next steps
 
-1. **The burst is missed.** The nodes' four busiest kinds of threads took 4.1 of 6 cores, and the gateways' two 2.1 of the 5 that they shared with the client. Which was the limit is not known. Run it with
-   six cores a node, and with a group's share of the fleet's burst, 110 writes/s. Then let the gateway join concurrent puts to one shard into one entry, and keep the vectors of unstable entries
-   from the write's own check, since scans embed them again.
+1. The burst is in [write-burst.md](write-burst.md).
 2. The return of a drifted shard is in [shard-return.md](shard-return.md).
 3. A backup and an upgrade are in [model-loading.md](model-loading.md).
 4. Compare the idle class with nice 10 on an idle machine: `setpriv --bounding-set -sys_nice --inh-caps -sys_nice` disables it.
