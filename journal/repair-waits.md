@@ -43,7 +43,7 @@ None was refused. A shard of 5 million passages was not run with these changes.
 ## A drift of 30%
 
 `POST /v1/faults` with `stored_fraction` 0.3 and `perturb_stored` injects it. A repaired row then costs 16 µs instead of 8, because each chunk's records and vectors are still read whole, and its vector records rewritten.
-At 2,000 searches/s on nodes of three cores, p99 was at most 38 ms in each second of that repair, and 23 ms after it. That is one run of `5d2ed56e`.
+At 2,000 searches/s on nodes of three cores, p99 was at most 38 ms in each second of that repair, and 23 ms after it. That is one run of `5d2ed56e`. In one of the final build, at 500 searches/s, none of 200 checked answers was wrong, and none was refused.
 
 **The maintenance after it is not proportionate.** Every segment has lost over a fifth of its rows, so compaction moves the other 70% through small flushes and their merges. In 16 s, a node spent 24 core-seconds on that,
 against 11 for the repair, and had not finished. Restoring a row in its old segment would avoid it, but snapshots rely on a deleted row staying deleted. A higher threshold would only move the cliff.
