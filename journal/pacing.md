@@ -59,7 +59,8 @@ The three changes of the second row were not measured separately, and that build
 | Missed meanwhile, % | 37, 22, 21 | 0.6, 0.8, 0.9 |
 
 **A later series was worse.** `6a8cbf16`, on another such machine whose host withheld more, had 185 to 226, 162 to 197 and 33 to 54 ms in the first three windows, and missed 4% to 10% in 15 s. 0.3.0 was not run there.
-LOCAL_COMPARISON
+The small cluster showed no regression between the two builds: its worst 2.5 s had 28, 54 and 24 ms before, and 30, 15 and 29 after.
+The later build also builds no small word segments while large entries arrive. Its loads took 8.2, 7.7 and 8.1 s against 8.1, 8.8 and 8.3, which does not establish that change's gain.
 
 The model upgrade of `bench/events` had these worst windows, one run each. It missed at most 0.05%, except for the 0.19% of the run with 625 ms.
 

@@ -190,3 +190,5 @@ that class, so there are two sets of workers. A thread at nice 10 joins in when 
 - A priority orders only the threads of one scheduling group. With autogroups, as `cluster up` gets them, one process's background work competes
   as an equal with another's searches.
 - `ReturnLimiter` now reads the engine's queueing delay, which shows an overload at once, so it no longer polls the peers.
+
+Priorities were not enough where processes share cores, so a budget has returned beside them: see [pacing.md](pacing.md).
