@@ -71,6 +71,8 @@ So 24 of 27 windows meet the target, against 5 of 27. The other three were not e
 
 `bench/events` itself, whose client hedges, then ran that commit once with `--duration 60 --rate 5005`. It met the target: the worst p99 was 37 ms, no search was missed, and all 210,704 writes were accepted.
 
+**Without `--rate`, it missed the target.** It found a capacity of 12,512, and so sent 7,507 searches/s. The first four windows had 48 to 76 ms, and the later ones 214 to 618. Every write was accepted, but 16.5% of the searches were missed.
+
 ## One shard
 
 One shard of 30,000 passages had its nodes behind proxies with round trips of 3 to 7 ms, on six cores, beside 300 searches/s. Each run took 4 s.
