@@ -80,6 +80,7 @@ void ReplicaDriver::on_timer() {
     write_next_pack();
     poll_word_index();
     pack_tail_after_last_write();
+    pack_tail_during_load();
     if (!vector_role_ || role_view_ != environment_.view ||
         was_controller_connected_ != environment_.is_controller_connected) {
       update_vector_role();

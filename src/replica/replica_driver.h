@@ -170,6 +170,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void build_word_segment();
   // Texts are slow to read until they are in a pack, so the end of a load does not wait for the next purge.
   void pack_tail_after_last_write();
+  void pack_tail_during_load();
   void schedule_tail_pack(const LogSlice& slice);
 
   // These are in replica_removal.cpp.

@@ -276,6 +276,19 @@ void ReplicaDriver::pack_tail_after_last_write() {
   });
 }
 
+// Otherwise the first searches after a load into many small shards would read most texts from RocksDB.
+void ReplicaDriver::pack_tail_during_load() {
+  if (!data_ || is_writing_pack_ || !environment_.is_storing_in_bulk() ||
+      !data_->store->is_load_tail_pack_due() || !data_->check_restore_finished()) {
+    return;
+  }
+  is_writing_pack_ = true;
+  run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
+    DRIFTLESS_RETURN_IF_ERROR(data->store->update_load_tail_pack());
+    return [this] { is_writing_pack_ = false; };
+  });
+}
+
 LogPosition ReplicaDriver::trim_applied_entries() {
   const LogPosition position{data_->store->get_state().applied_position()};
   replica_->trim_log(position);

@@ -144,6 +144,9 @@ class ShardStore {
   // Speeds up visit_cached_passages for the texts that are in no pack yet. Call it every few seconds. Returns
   // whether it had work.
   [[nodiscard]] virtual Result<bool> update_tail_pack() = 0;
+  // The same during a load, for a shard that has no pack yet. The first does not block.
+  virtual bool is_load_tail_pack_due() const = 0;
+  [[nodiscard]] virtual Result<bool> update_load_tail_pack() = 0;
 
   // The word index, by ascending versions. It may lack any version. This counts as a request, which makes the
   // index follow new writes closely.

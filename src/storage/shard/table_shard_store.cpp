@@ -218,6 +218,13 @@ class TableShardStore final : public ShardStore, private TrackedStore {
     return texts_.update_tail_pack(get_last_version());
   }
 
+  bool is_load_tail_pack_due() const override { return texts_.is_load_tail_pack_due(get_last_version()); }
+
+  Result<bool> update_load_tail_pack() override {
+    const MutexLock lock(maintenance_mutex_);
+    return texts_.update_load_tail_pack(get_last_version());
+  }
+
   Result<bool> schedule_pack_erasure(LogPosition position) override {
     const auto log_start =
         tables_.read_message<proto::LogStart>(Table::kState, Key(shard_, StateRow::kLogStart));

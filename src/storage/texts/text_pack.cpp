@@ -215,14 +215,24 @@ Result<std::shared_ptr<const TextPack>> TextPack::open_file(const Tables* tables
 std::shared_ptr<const TextPack> TextPack::create_temporary(const Tables& tables, ShardId shard,
                                                            uint64_t pack_index,
                                                            TextDictionaryPointer dictionary, PassageRuns runs,
-                                                           const TextRows& frames) {
+                                                           const TextPack* prefix, const TextRows& frames) {
   std::shared_ptr<TextPack> pack(
       new TextPack(&tables, shard, pack_index, get_pack_path(tables, shard, pack_index)));
   pack->dictionary_ = std::move(dictionary);
   pack->runs_ = std::move(runs);
-  pack->offsets_.reserve(frames.size());
-  pack->relative_versions_.reserve(frames.size());
   std::string blocks;
+  if (prefix != nullptr) {
+    // The blocks keep their checksums, so a damaged one stays detectable.
+    blocks.resize(prefix->offsets_.get_offset(prefix->get_text_count()));
+    if (std::cmp_not_equal(pread(prefix->file_.get_descriptor(), blocks.data(), blocks.size(), 0),
+                           blocks.size())) {
+      return nullptr;
+    }
+    pack->offsets_ = prefix->offsets_;
+    pack->relative_versions_ = prefix->relative_versions_;
+  }
+  pack->offsets_.reserve(pack->get_text_count() + frames.size());
+  pack->relative_versions_.reserve(pack->get_text_count() + frames.size());
   for (const auto& [version, frame] : frames) {
     append_checked_block(blocks, frame, version, kTextChecksumBytes);
     pack->offsets_.append_block(frame.size() + kTextChecksumBytes);

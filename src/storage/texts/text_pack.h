@@ -64,11 +64,12 @@ class TextPack {
   [[nodiscard]] Status load_patch() const;
   bool has_patch() const { return has_patch_; }
   // Writes a pack without a name or a directory, which vanishes with the object. frames are compressed with
-  // dictionary, and ascend. Returns null if the file cannot be written.
+  // dictionary, and ascend. They follow the rows of prefix, which is null or a temporary pack with that
+  // dictionary. runs describes both. Returns null if a file cannot be read or written.
   static std::shared_ptr<const TextPack> create_temporary(const Tables& tables, ShardId shard,
                                                           uint64_t pack_index,
                                                           TextDictionaryPointer dictionary, PassageRuns runs,
-                                                          const TextRows& frames);
+                                                          const TextPack* prefix, const TextRows& frames);
   TextPack(const TextPack&) = delete;
   TextPack& operator=(const TextPack&) = delete;
 

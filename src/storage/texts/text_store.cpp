@@ -23,6 +23,11 @@ constexpr Duration kRewriteRetryDelay = std::chrono::seconds(2);
 
 // A tail pack is written when it would gain this many versions, and grow by an eighth.
 constexpr Version kMinTailGrowthCount = 256;
+// A tail pack whose dictionary has fewer samples is compressed again instead of extended.
+constexpr uint32_t kMinTailSampleCount = 1024;
+// A load writes a shard's first tail pack at kMinLoadTailVersion, and extends it every kLoadTailGrowthCount.
+constexpr Version kMinLoadTailVersion = 2048;
+constexpr Version kLoadTailGrowthCount = 512;
 
 struct CompressedGroup {
   TextRows frames;
@@ -347,6 +352,27 @@ Status TextStore::schedule_erasure() {
   return {};
 }
 
+// Only before the first pack: later tails are a minority of the texts, and the load would compress each of
+// its texts twice.
+bool TextStore::is_load_tail_pack_due(Version last_version) const {
+  return last_version >= std::max(kMinLoadTailVersion, load_tail_end_ + kLoadTailGrowthCount) &&
+         last_version + 1 < kPackVersionCount;
+}
+
+Result<bool> TextStore::update_load_tail_pack(Version last_version) {
+  return update_tail_pack(last_version).map([&](bool has_written) {
+    load_tail_end_ = last_version + 1;
+    return has_written;
+  });
+}
+
+std::shared_ptr<const TextPack> TextStore::find_extendable_tail_pack() const {
+  const MutexLock lock(mutex_);
+  return tail_pack_ && tail_pack_->get_dictionary()->get_message().sample_count() >= kMinTailSampleCount
+             ? tail_pack_
+             : nullptr;
+}
+
 Result<bool> TextStore::update_tail_pack(Version last_version) {
   if (std::exchange(is_compressor_idle_, true)) {
     compressor_.reset();
@@ -361,29 +387,36 @@ Result<bool> TextStore::update_tail_pack(Version last_version) {
     slow_end -= std::ranges::count_if(
         block->get_rows(), [&](const auto& row) { return row.first >= copied_end && row.first < end; });
   }
-  if (slow_end < copied_end + std::max(kMinTailGrowthCount, (copied_end - begin) / 8) ||
-      end >= begin + kPackVersionCount || tables_.find_scarce_free_bytes()) {
+  const std::shared_ptr<const TextPack> prefix = copied_end > begin ? find_extendable_tail_pack() : nullptr;
+  // The last rows of a load complete its tail pack, however few they are.
+  const Version min_growth_count =
+      prefix && copied_end == load_tail_end_ ? 1 : std::max(kMinTailGrowthCount, (copied_end - begin) / 8);
+  if (slow_end < copied_end + min_growth_count || end >= begin + kPackVersionCount ||
+      tables_.find_scarce_free_bytes()) {
     return false;
   }
   const Result<TextDictionaryPointer> dictionary =
-      acquire_shared_dictionary(begin, end, std::bind_front(&TextStore::read_unpacked_group, this));
+      prefix ? prefix->get_dictionary()
+             : acquire_shared_dictionary(begin, end, std::bind_front(&TextStore::read_unpacked_group, this));
   DRIFTLESS_RETURN_IF_ERROR(dictionary);
   compressor_ = (*dictionary)->acquire_compressor();
   is_compressor_idle_ = false;
   TextRows frames;
-  PassageRuns runs;
-  for (Version version = begin; version < end; version += kGroupVersionCount) {
+  PassageRuns runs = prefix ? prefix->get_runs() : PassageRuns();
+  const Version first_version = prefix ? copied_end : begin;
+  for (Version version = first_version / kGroupVersionCount * kGroupVersionCount; version < end;
+       version += kGroupVersionCount) {
     Result<TextRows> rows = read_unpacked_group(version);
     DRIFTLESS_RETURN_IF_ERROR(rows);
-    // Later versions have been applied meanwhile.
-    std::erase_if(*rows, [&](const auto& row) { return row.first >= end; });
+    // The prefix has the earlier versions, and later ones have been applied meanwhile.
+    std::erase_if(*rows, [&](const auto& row) { return row.first < first_version || row.first >= end; });
     CompressedGroup group = compress_group(*compressor_, std::move(*rows));
     runs.add_runs(group.runs);
     std::ranges::move(group.frames, std::back_inserter(frames));
   }
-  set_tail_pack(frames.empty() ? nullptr
+  set_tail_pack(frames.empty() ? prefix
                                : TextPack::create_temporary(tables_, shard_, pack_index, *dictionary,
-                                                            std::move(runs), frames),
+                                                            std::move(runs), prefix.get(), frames),
                 end);
   return true;
 }

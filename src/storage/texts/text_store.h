@@ -59,8 +59,11 @@ class TextStore {
   // that only such texts have.
   [[nodiscard]] Status schedule_erasure();
 
-  // Writes the tail pack again if it lacks many rows.
+  // Writes or extends the tail pack if it lacks many rows.
   [[nodiscard]] Result<bool> update_tail_pack(Version last_version);
+  // See ShardStore. The first is thread-safe.
+  bool is_load_tail_pack_due(Version last_version) const;
+  [[nodiscard]] Result<bool> update_load_tail_pack(Version last_version);
 
   // Also true while a pack is unreadable, because it may hold any text of its range.
   bool has_pack_to_rewrite() const;
@@ -107,6 +110,7 @@ class TextStore {
                                                                 bool may_train_rival = true);
   // Deletes the dictionaries that no pack uses, and what a crash has left behind.
   [[nodiscard]] Status remove_unused_files() const;
+  std::shared_ptr<const TextPack> find_extendable_tail_pack() const;
   void set_tail_pack(std::shared_ptr<const TextPack> pack, Version end);
   // Ignores the failed read of a superseded text, which a rewrite then omits.
   [[nodiscard]] Status check_read_status(Version version, Status status);
@@ -123,6 +127,7 @@ class TextStore {
   std::shared_ptr<const BlockList> blocks_ GUARDED_BY(mutex_) = std::make_shared<BlockList>();
   std::shared_ptr<const TextPack> tail_pack_ GUARDED_BY(mutex_);  // May be null.
   Version tail_pack_end_ = 0;
+  std::atomic<Version> load_tail_end_ = 0;  // Follows the last_version of update_load_tail_pack().
   // A pack stays here until its rewrite has finished.
   mutable std::set<uint64_t> packs_to_rewrite_ GUARDED_BY(mutex_);
   // By pack index, for those whose last rewrite met a read error.
