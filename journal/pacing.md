@@ -61,6 +61,7 @@ The three changes of the second row were not measured separately, and that build
 **A later series was worse.** `6a8cbf16`, on another such machine whose host withheld more, had 185 to 226, 162 to 197 and 33 to 54 ms in the first three windows, and missed 4% to 10% in 15 s. 0.3.0 was not run there.
 The small cluster showed no regression between the two builds: its worst 2.5 s had 28, 54 and 24 ms before, and 30, 15 and 29 after.
 The later build also builds no small word segments while large entries arrive. Its loads took 8.2, 7.7 and 8.1 s against 8.1, 8.8 and 8.3, which does not establish that change's gain.
+[Later runs](tail-packs-during-load.md#was-there-a-regression) found that gain, and no regression. They did not reproduce the figures of the first 5 s.
 
 The model upgrade of `bench/events` had these worst windows, one run each. It missed at most 0.05%, except for the 0.19% of the run with 625 ms.
 
@@ -75,7 +76,7 @@ In the last run, the median write took 320 to 390 ms in three windows, and one w
 ## What stands in the way
 
 - **The first 5 s after a load.** Searches alone take about 15 of the 22 cores while the texts are in RocksDB, and packing those takes 45 to 50 core-seconds. A lower minimum only prolongs that state.
-  The texts would have to be packed during the load, or be cheaper to read from RocksDB.
+  The texts would have to be packed during the load, or be cheaper to read from RocksDB. [They now are packed during it](tail-packs-during-load.md).
 - **Searches during a load.** `load` keeps 128 MiB in flight, and a write has 10 s. So a node cannot slow it below about 50 MB/s without failing writes. The client would have to send less.
 - **The start of an upgrade.** The controller and both gateways load the model on the two cores that they share with the client. Most of that time went to the kernel's clearing of new pages, and none of it is paced.
 
