@@ -1,5 +1,6 @@
 """The Python client repeats a stalled search on a second gateway."""
 
+import asyncio
 import contextlib
 import json
 import queue
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler
 
 import pytest
-from driftless import Client, RequestError, hedging
+from driftless import AsyncClient, Client, RequestError, aiohttp_gateway, hedging
 from driftless.hedging import HedgePolicy
 from support.binary import run_driftless
 from support.http_server import serve_http
@@ -135,6 +136,29 @@ def test_expensive_search_is_not_hedged(servers, start_search, options):
     servers.resume_event.set()
     assert search.result(TIMEOUT_S).space == "first"
     assert servers.arrivals.qsize() == 1
+
+
+def test_search_that_waits_for_a_connection_has_no_hedge_timer(monkeypatch):
+    race_hedge, race_counts = aiohttp_gateway.race_hedge, [0]
+
+    async def count_races(exchange, hedge):
+        race_counts.append(race_counts[-1] + 1)
+        try:
+            return await race_hedge(exchange, hedge)
+        finally:
+            race_counts.append(race_counts[-1] - 1)
+
+    async def run_searches(urls):
+        async with AsyncClient(urls) as client:
+            await asyncio.gather(*(client.search("text", timeout_ms=TIMEOUT_MS) for _ in range(20)))
+
+    monkeypatch.setattr(aiohttp_gateway, "race_hedge", count_races)
+    monkeypatch.setattr(aiohttp_gateway, "MAX_CONNECTION_COUNT", 1)
+    with contextlib.ExitStack() as stack:
+        servers = SearchServers(stack)
+        servers.resume_event.set()
+        asyncio.run(run_searches(servers.urls))
+    assert 1 <= max(race_counts) <= len(servers.urls)
 
 
 def run_search(policy, latency_s, hedge_latency_s):

@@ -200,10 +200,6 @@ class AiohttpGateway(Gateway):
     async def _exchange_messages(
         self, request: Request, headers: dict[str, str], hedge: Hedge | None
     ) -> Attempt:
-        exchange = self._acquire_and_send(request, headers)
-        return await (exchange if hedge is None else race_hedge(exchange, hedge))
-
-    async def _acquire_and_send(self, request: Request, headers: dict[str, str]) -> Attempt:
         """A request that waits for a connection fails with those ahead of it, and so moves to another gateway."""
         session, queue_time_s = self._open_session(), time.monotonic()
         async with self._connection_semaphore:
@@ -211,7 +207,9 @@ class AiohttpGateway(Gateway):
                 return Attempt(
                     failure=f"{self._url}: not sent, because the requests ahead of it have timed out"
                 )
-            return await self._send_on_connection(session, request, headers)
+            # Only now, because the timers of thousands of waiting searches would saturate the event loop.
+            exchange = self._send_on_connection(session, request, headers)
+            return await (exchange if hedge is None else race_hedge(exchange, hedge))
 
     async def _send_on_connection(
         self, session: aiohttp.ClientSession, request: Request, headers: dict[str, str]
