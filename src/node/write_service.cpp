@@ -73,7 +73,8 @@ WriteService::WriteService(ReplicaHost& host, EventLoop& loop, ChangeRunner& cha
     : host_(host),
       loop_(loop),
       change_runner_(change_runner),
-      check_pool_("write-check", thread_count + 1, set_write_priority) {}
+      check_pool_("write-check", thread_count + 1, set_write_priority),
+      bulk_check_pool_("bulk-check", thread_count + 1, set_write_priority) {}
 
 void WriteService::register_methods(RpcServer& server) {
   server.register_method<proto::WriteTicketRequest, proto::WriteTicket>(
@@ -226,11 +227,12 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
     batcher_.submit_write(std::move(check_write));
   } else {
     bulk_admission_.add_write(size_bytes);
-    check_pool_.submit([this, size_bytes, start, deadline, check_write = std::move(check_write)]() mutable {
-      bulk_admission_.wait_for_turn(size_bytes, start, deadline);
-      host_.wait_for_apply_capacity();
-      loop_.post(check_write());
-    });
+    bulk_check_pool_.submit(
+        [this, size_bytes, start, deadline, check_write = std::move(check_write)]() mutable {
+          bulk_admission_.wait_for_turn(size_bytes, start, deadline);
+          host_.wait_for_apply_capacity();
+          loop_.post(check_write());
+        });
   }
 }
 

@@ -16,7 +16,10 @@ class WriteService {
   WriteService(ReplicaHost& host, EventLoop& loop, ChangeRunner& change_runner, size_t thread_count);
 
   void register_methods(RpcServer& server);
-  void stop() { check_pool_.stop(); }
+  void stop() {
+    bulk_check_pool_.stop();
+    check_pool_.stop();
+  }
 
  private:
   struct ShardWrites {
@@ -45,6 +48,8 @@ class WriteService {
   BulkAdmission bulk_admission_{Pacer::get_instance()};
   ThreadPool check_pool_;
   WriteBatcher batcher_{loop_, check_pool_, {}};
+  // For large writes. Its threads wait for their admission, which must not delay small writes.
+  ThreadPool bulk_check_pool_;
 };
 
 }  // namespace driftless
