@@ -2,7 +2,7 @@
 
 ## Found by
 
-The [full-size run](where-the-time-goes.md#at-the-limits) of `8761ea18`.
+The [full-size run](full-size-run-of-0.3.0.md#at-the-limits) of `8761ea18`.
 
 ## How it showed
 

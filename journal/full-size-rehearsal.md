@@ -95,3 +95,14 @@ Two of the power losses hit all nodes, and one of those all other servers too. T
 
 0.4.0 refuses work on a full disk, and limits the memory of repairs. Does a node with 24 GiB of memory and 32 GiB of disk still load and repair 65 million passages, with which peaks, and does 0.3.0
 start on its data? The smallest cluster for that has one group, a gateway, a client and a control machine: 28 cores.
+
+It took 20 core-hours. Each figure is from one run, and none of 450 checked answers was wrong.
+
+| Question | Result |
+|---|---|
+| Load, `5d2ed56e` | 1,243 s, and 54 s more for the layouts. 6.5 GiB of disk stayed free. |
+| Anonymous memory | 11.4 GiB when idle, 13.6 during the load, 17.4 in the last merges and 16.7 during a restart |
+| 0.3.0 on the same data | It was ready after 94 s. |
+| 30% of all vectors drift, `5d2ed56e` | **Every node filled its disk:** [bug 999](bug-999-partial-repair-fills-the-disk.md). |
+| The same, `ec7b3346` | 6.2 GiB of disk stayed free, and memory peaked at 17.3 GiB. The repair took 208 s beside 2,000 searches/s, one shard after another, with 1.45 cores idle. |
+| One shard drifts | Full answers after 22 and 23 s, with the two builds |

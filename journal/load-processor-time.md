@@ -1,6 +1,6 @@
 # The processor time of a load
 
-**Problem.** At full size, a row cost a node 111 µs, five times its four unavoidable steps ([where-the-time-goes.md](where-the-time-goes.md)). The aim was half, and no slower than 0.2.0 on one node,
+**Problem.** At full size, a row cost a node 111 µs, five times its four unavoidable steps ([full-size-run-of-0.3.0.md](full-size-run-of-0.3.0.md)). The aim was half, and no slower than 0.2.0 on one node,
 with the same formats. **Half was missed:** the node saves about a sixth of its time before, and a tenth of that of 0.3.0. What remains is flat.
 
 **Method.** `bench corpus --documents | load --documents -` on leased cores of a 32-core Emerald Rapids virtual machine. Times are those of the node's threads until it is idle, in core-µs a row. Other

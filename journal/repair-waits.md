@@ -2,7 +2,7 @@
 
 ## Problem
 
-[At full size](where-the-time-goes.md), answers were full 55 s after a storm's repair began. The target is 30 s. The median node took 31 s and 56 core-seconds, and 28% of the cores seemed idle.
+[At full size](full-size-run-of-0.3.0.md), answers were full 55 s after a storm's repair began. The target is 30 s. The median node took 31 s and 56 core-seconds, and 28% of the cores seemed idle.
 
 ## Causes
 
