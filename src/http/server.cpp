@@ -12,6 +12,8 @@ namespace driftless {
 namespace {
 
 constexpr size_t kRequestBudgetBytes = 6 * kMaxRequestBodyBytes;
+// The rest of the budget is for the bodies that are small, chunked or compressed.
+constexpr size_t kUploadBudgetBytes = kRequestBudgetBytes - kMaxRequestBodyBytes;
 constexpr size_t kResponseBudgetBytes = size_t{512} << 20;
 constexpr size_t kMaxConnectionCount = 16384;
 constexpr size_t kReservedDescriptorCount = 256;
@@ -49,14 +51,14 @@ class SessionList {
   void close_timed_out_sessions() const {
     const TimePoint now = Clock::now();
     for (const std::weak_ptr<HttpSession>& entry : sessions_) {
-      if (const auto session = entry.lock(); session && session->has_timed_out(now)) {
-        session->close();
+      if (const auto session = entry.lock(); session) {
+        session->enforce_timeouts(now);
       }
     }
   }
 
  private:
-  // Closes the session that has waited longest for a request. If all others are busy, that is the newest.
+  // Closes the session that has waited longest for its client. If all others are busy, that is the newest.
   void enforce_connection_limit() {
     const size_t connection_limit = get_connection_limit(kind_);
     if (sessions_.size() * loop_count_ <= connection_limit) {
@@ -96,7 +98,10 @@ HttpServer::HttpServer(std::vector<EventLoop*> loops, HttpHandler handler, TlsCo
     : state_(std::make_shared<State>(
           State{{std::move(handler), std::move(check_head), std::move(refusal_handler), body_workers,
                  std::make_shared<MemoryBudget>("bodies of the requests", kRequestBudgetBytes),
-                 std::make_shared<MemoryBudget>("responses", kResponseBudgetBytes)},
+                 std::make_shared<MemoryBudget>("responses", kResponseBudgetBytes),
+                 std::make_shared<MemoryBudget>("large bodies", kUploadBudgetBytes),
+                 std::make_shared<MemoryBudget>("slow bodies", kRequestBudgetBytes / 2),
+                 std::make_shared<MemoryBudget>("slow responses", kResponseBudgetBytes / 2)},
                 std::move(loops),
                 std::move(tls)})) {}
 

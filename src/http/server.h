@@ -31,8 +31,8 @@ enum class HttpListenerKind { kApi, kMetrics };
 
 // Spreads connections over the loops, in proportion to how often each is listed. It answers 413 itself for a
 // body above its limit, which is at most kMaxRequestBodyBytes, and 429 when requests or responses exceed
-// their memory budget. It closes the connections of slow clients when a budget runs low, and idle ones when
-// descriptors do.
+// their memory budget. Large bodies wait for their turn. When a budget runs low, it closes the connections of
+// stalled clients, and of slow ones beyond half of it. When descriptors do, it closes idle and stalled ones.
 class HttpServer {
  public:
   // body_workers decompress bodies and join large ones. If it is null, the connection's loop does.

@@ -16,8 +16,14 @@ namespace {
 constexpr std::chrono::minutes kIdleTimeout{10};
 // Between two reads of one request, and for the unread input of a refused request.
 constexpr std::chrono::seconds kReadTimeout{30};
-// For a whole request or response, while its memory budget is under pressure.
+// Without progress, while others need the memory or the descriptor of a transfer.
 constexpr std::chrono::seconds kContendedTransferTimeout{2};
+// A transfer is slow once it lags behind this rate by kContendedTransferTimeout.
+constexpr size_t kFastTransferBytesPerSecond = size_t{512} << 10;
+// Half of the timeout of the command line's requests.
+constexpr std::chrono::seconds kUploadQueueTimeout{60};
+// The completion of each part shows that the client still reads.
+constexpr size_t kResponsePartBytes = size_t{128} << 10;
 // Reserved before a handler runs, so that no work starts while unread responses fill the budget.
 constexpr size_t kMinResponseBytes = 1024;
 constexpr size_t kMaxEarlyBodyBytes = size_t{64} << 10;
@@ -33,7 +39,11 @@ HttpSession::HttpSession(const std::shared_ptr<const HttpService>& service, std:
       body_workers_(service->body_workers),
       stream_(std::move(stream)),
       request_memory_(service->request_budget),
-      response_memory_(std::make_shared<MemoryReservation>(service->response_budget)) {
+      response_memory_(std::make_shared<MemoryReservation>(service->response_budget)),
+      upload_queue_(service->upload_queue),
+      upload_memory_(service->upload_budget),
+      slow_request_memory_(service->slow_request_budget),
+      slow_response_memory_(service->slow_response_budget) {
   stream_->disable_send_timeout();
 }
 
@@ -72,6 +82,7 @@ Task<void> HttpSession::serve_requests() {
       response = co_await std::move(handler);
     }
     request_memory_.resize(0);
+    upload_memory_.resize(0);
     keeps_alive = parser.is_done() && parser.is_persistent();
     bool is_open = co_await send_response(std::move(*response), omits_body, keeps_alive);
     keeps_alive = keeps_alive && is_open;
@@ -89,7 +100,7 @@ Task<void> HttpSession::serve_requests() {
 
 Task<std::optional<HttpResponse>> HttpSession::receive_request(Parser& parser) {
   enter_phase(Phase::kIdle);
-  bool has_checked_expectation = false;
+  bool has_started_body = false;
   for (bool is_open = true; is_open;) {
     if (std::optional<HttpResponse> refusal = parse_input(parser); refusal || parser.is_done()) {
       co_return refusal;
@@ -97,7 +108,13 @@ Task<std::optional<HttpResponse>> HttpSession::receive_request(Parser& parser) {
     if (phase_ == Phase::kIdle && parser.got_some()) {
       enter_phase(Phase::kReceiving);
     }
-    if (parser.is_header_done() && !std::exchange(has_checked_expectation, true) &&
+    const bool starts_body = parser.is_header_done() && !std::exchange(has_started_body, true);
+    if (starts_body && parser.content_length().value_or(0) > kMaxJsonBodyBytes) {
+      if (const Status status = co_await reserve_upload_memory(*parser.content_length()); !status) {
+        co_return make_error_response(status.error());
+      }
+    }
+    if (starts_body &&
         boost::beast::iequals(find_header(parser.get_message().headers, "Expect"), "100-continue")) {
       is_open = co_await write_output("HTTP/1.1 100 Continue\r\n\r\n", "");
     } else {
@@ -159,6 +176,16 @@ std::optional<HttpResponse> HttpSession::accept_head(Parser& parser) {
   return status ? std::nullopt : std::optional(make_error_response(status.error()));
 }
 
+Task<Status> HttpSession::reserve_upload_memory(size_t body_bytes) {
+  enter_phase(Phase::kQueued);
+  Task<Status> reservation = upload_queue_->reserve_memory(
+      upload_memory_, body_bytes, kUploadQueueTimeout,
+      [this] { return phase_ == Phase::kClosed || stream_->has_peer_closed(); });
+  Status status = co_await std::move(reservation);
+  enter_phase(Phase::kReceiving);
+  co_return status;
+}
+
 Task<std::optional<HttpResponse>> HttpSession::finish_body(Parser& parser) {
   enter_phase(Phase::kHandling);
   HttpRequest& request = parser.get_message();
@@ -196,7 +223,14 @@ Task<bool> HttpSession::send_response(HttpResponse response, bool omits_body, bo
                   response.content_type, keeps_alive ? "keep-alive" : "close");
   append_header_lines(head, response.headers, response.body.size());
   response_memory_->resize(response.body.size());
-  const bool is_written = co_await write_output(head, omits_body ? "" : std::string_view(response.body));
+  std::string_view body = omits_body ? std::string_view() : response.body;
+  bool is_written = true;
+  for (; is_written && (!head.empty() || !body.empty()); head.clear()) {
+    const std::string_view part = body.substr(0, kResponsePartBytes);
+    body.remove_prefix(part.size());
+    is_written = co_await write_output(head, part);
+    record_progress(part.size());
+  }
   response_memory_->resize(0);
   co_return is_written;
 }
@@ -230,7 +264,7 @@ void HttpSession::start_read() {
                        self->on_read_.reset();
                        if (read_bytes) {
                          self->buffer_.commit_read(*read_bytes);
-                         self->last_read_time_ = Clock::now();
+                         self->record_progress(*read_bytes);
                        } else {
                          self->disconnect_.request_stop();
                        }
@@ -243,35 +277,69 @@ void HttpSession::start_read() {
 void HttpSession::enter_phase(Phase phase) {
   if (phase_ != Phase::kClosed) {
     phase_ = phase;
-    phase_start_time_ = last_read_time_ = Clock::now();
+    phase_start_time_ = last_progress_time_ = Clock::now();
+    slow_transfer_time_ = phase_start_time_ + kContendedTransferTimeout;
+  }
+  for (MemoryReservation* memory : {&slow_request_memory_, &slow_response_memory_}) {
+    if (memory->get_byte_count() != 0) {
+      memory->resize(0);
+    }
   }
 }
 
-TimePoint HttpSession::get_wait_start_time() const {
-  const bool is_waiting = phase_ == Phase::kIdle || phase_ == Phase::kReceiving || phase_ == Phase::kDraining;
-  return is_waiting ? phase_start_time_ : TimePoint::max();
+void HttpSession::record_progress(size_t byte_count) {
+  last_progress_time_ = Clock::now();
+  const Duration credit = Duration(std::chrono::seconds(byte_count)) / kFastTransferBytesPerSecond;
+  slow_transfer_time_ = std::min<TimePoint>(std::max(slow_transfer_time_, last_progress_time_) + credit,
+                                            last_progress_time_ + kContendedTransferTimeout);
 }
 
-bool HttpSession::has_timed_out(TimePoint now) const {
+bool HttpSession::try_keep_memory(size_t byte_count, MemoryReservation& slow_memory, TimePoint now) const {
+  return byte_count == 0 || now < slow_transfer_time_ ||
+         (now - last_progress_time_ < kContendedTransferTimeout && slow_memory.try_resize(byte_count));
+}
+
+TimePoint HttpSession::get_wait_start_time() const {
+  if (phase_ == Phase::kSending) {
+    return Clock::now() - last_progress_time_ >= kContendedTransferTimeout ? last_progress_time_
+                                                                           : TimePoint::max();
+  }
+  return phase_ == Phase::kHandling || phase_ == Phase::kClosed ? TimePoint::max() : phase_start_time_;
+}
+
+void HttpSession::enforce_timeouts(TimePoint now) {
   const Duration elapsed = now - phase_start_time_;
-  const auto holds_contended_memory = [&](const MemoryReservation& memory) {
-    return elapsed >= kContendedTransferTimeout && memory.get_byte_count() != 0 &&
-           memory.get_budget().is_under_pressure();
-  };
+  bool has_timed_out = false;
   switch (phase_) {
     case Phase::kIdle:
-      return elapsed >= kIdleTimeout;
-    case Phase::kReceiving:
-      return now - last_read_time_ >= kReadTimeout || holds_contended_memory(request_memory_);
+      has_timed_out = elapsed >= kIdleTimeout;
+      break;
+    case Phase::kReceiving: {
+      const size_t upload_bytes = upload_memory_.get_byte_count();
+      const bool is_contended = request_memory_.get_budget().is_under_pressure() ||
+                                (upload_bytes != 0 && upload_queue_->has_waiters());
+      has_timed_out =
+          now - last_progress_time_ >= kReadTimeout ||
+          (is_contended && !try_keep_memory(std::max(upload_bytes, request_memory_.get_byte_count()),
+                                            slow_request_memory_, now));
+      break;
+    }
     case Phase::kSending:
-      return elapsed >= kIdleTimeout || holds_contended_memory(*response_memory_);
+      has_timed_out = elapsed >= kIdleTimeout ||
+                      (response_memory_->get_budget().is_under_pressure() &&
+                       !try_keep_memory(response_memory_->get_byte_count(), slow_response_memory_, now));
+      break;
     case Phase::kDraining:
-      return elapsed >= kReadTimeout || now - last_read_time_ >= kContendedTransferTimeout;
+      has_timed_out = elapsed >= kReadTimeout || now - last_progress_time_ >= kContendedTransferTimeout;
+      break;
+    case Phase::kQueued:
     case Phase::kHandling:
     case Phase::kClosed:
       break;
   }
-  return false;
+  if (has_timed_out) {
+    close();
+  }
 }
 
 void HttpSession::close() {

@@ -8,6 +8,7 @@
 #include "common/concurrency/coroutine.h"
 #include "http/parser.h"
 #include "http/server.h"
+#include "http/upload_queue.h"
 #include "rpc/stream.h"
 
 namespace driftless {
@@ -20,6 +21,12 @@ struct HttpService {
   WorkQueue* body_workers = nullptr;
   std::shared_ptr<MemoryBudget> request_budget;
   std::shared_ptr<MemoryBudget> response_budget;
+  // For the whole Content-Length of each large body, whose bytes count in request_budget as they arrive.
+  std::shared_ptr<MemoryBudget> upload_budget;
+  // The parts of request_budget and response_budget that slow transfers may keep while others need memory.
+  std::shared_ptr<MemoryBudget> slow_request_budget;
+  std::shared_ptr<MemoryBudget> slow_response_budget;
+  std::shared_ptr<UploadQueue> upload_queue = std::make_shared<UploadQueue>();
 };
 
 // Create it with std::make_shared, and use it on its loop's thread only.
@@ -32,19 +39,22 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
   // Precondition: no handler is running.
   void close();
 
-  // Returns since when it has waited for a complete request, or TimePoint::max() if it is serving one.
+  // Returns since when it has waited for a complete request, or for a client that has stopped reading.
+  // Returns TimePoint::max() if it is serving a request.
   TimePoint get_wait_start_time() const;
-  // Whether the client has made no progress for too long, or is slow and holds memory that others need.
-  bool has_timed_out(TimePoint now) const;
+  // Closes the connection if the client has made no progress for too long, or is slow and holds memory that
+  // others need.
+  void enforce_timeouts(TimePoint now);
 
  private:
-  enum class Phase { kIdle, kReceiving, kHandling, kSending, kDraining, kClosed };
+  enum class Phase { kIdle, kQueued, kReceiving, kHandling, kSending, kDraining, kClosed };
   using Parser = HttpParser<HttpRequest>;
 
   // Returns the response that refuses the request, if any. Otherwise parser is done, or the client is gone.
   Task<std::optional<HttpResponse>> receive_request(Parser& parser);
   std::optional<HttpResponse> parse_input(Parser& parser);
   std::optional<HttpResponse> accept_head(Parser& parser);
+  Task<Status> reserve_upload_memory(size_t body_bytes);
   Task<std::optional<HttpResponse>> finish_body(Parser& parser);
   Task<HttpResponse> run_handler(const HttpService& service, HttpRequest request);
   Task<HttpResponse> run_refusal_handler(const HttpRequest& head, HttpResponse refusal);
@@ -54,6 +64,10 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
   Task<bool> read_input();
   void start_read();
   void enter_phase(Phase phase);
+  void record_progress(size_t byte_count);
+  // Whether the transfer in progress may keep byte_count although others need memory. If it is slow, that
+  // takes room in slow_memory.
+  bool try_keep_memory(size_t byte_count, MemoryReservation& slow_memory, TimePoint now) const;
 
   const std::weak_ptr<const HttpService> service_;
   WorkQueue* const body_workers_;
@@ -67,9 +81,14 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
   std::stop_source disconnect_;
   MemoryReservation request_memory_;
   const std::shared_ptr<MemoryReservation> response_memory_;
+  const std::shared_ptr<UploadQueue> upload_queue_;
+  MemoryReservation upload_memory_;  // The queue owns it in Phase::kQueued.
+  MemoryReservation slow_request_memory_;
+  MemoryReservation slow_response_memory_;
   Phase phase_ = Phase::kIdle;
   TimePoint phase_start_time_ = Clock::now();
-  TimePoint last_read_time_;
+  TimePoint last_progress_time_;
+  TimePoint slow_transfer_time_;  // Without more progress, the transfer counts as slow from then on.
 };
 
 }  // namespace driftless

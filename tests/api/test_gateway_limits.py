@@ -4,10 +4,12 @@ import contextlib
 import json
 import resource
 import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
-from support.client import Client
+from support.client import CONNECTION_ERRORS, Client
 from support.waiting import wait_until
 
 MEBIBYTE = 1 << 20
@@ -56,6 +58,52 @@ def test_stalled_uploads_lose_their_memory_to_other_clients(cluster, connect):
             connect().sendall(head + b"\n" * (64 * MEBIBYTE - 1))
     passages = [{"id": str(index), "text": "audit " * 1000} for index in range(1000)]
     wait_until(lambda: cluster.client.send_bulk(passages).status == 200, "an accepted upload", timeout_s=20)
+
+
+def test_slow_uploads_take_turns(connect):
+    line = b'{"id": "a", "text": "audit"}\n'
+    padding = b" " * (MEBIBYTE - 1) + b"\n"
+    padding_count = 40
+
+    def upload_slowly(connection):
+        body_bytes = len(line) + padding_count * len(padding)
+        connection.sendall(format_head("POST /v1/bulk", f"Content-Length: {body_bytes}") + line)
+        for _ in range(padding_count):
+            connection.sendall(padding)
+            time.sleep(0.08)
+        return read_status(connection)
+
+    connections = [connect() for _ in range(12)]  # Their bodies exceed the budget of 384 MiB.
+    with ThreadPoolExecutor(len(connections)) as executor:
+        assert set(executor.map(upload_slowly, connections)) == {200}
+
+
+def test_stalled_readers_leave_room_for_a_new_client(cluster):
+    cluster.client.load_passages([{"id": f"p{index}", "text": "Rent is due. " * 80} for index in range(250)])
+    resource.prlimit(cluster.get_process("gateway-0")["pid"], resource.RLIMIT_NOFILE, (256, 256))
+    body = json.dumps({"query": "rent", "k": 250, "timeout_ms": 10_000}).encode()
+    address = urlsplit(cluster.urls[0])
+
+    def is_ready():
+        with (
+            contextlib.closing(Client(cluster.urls[0], 3)) as client,
+            contextlib.suppress(*CONNECTION_ERRORS),
+        ):
+            return client.send_request("GET", "/readyz").status == 200
+        return False
+
+    with contextlib.ExitStack() as stack:
+        for _ in range(200):
+            reader = stack.enter_context(socket.socket())
+            # As for a client that has left an Ethernet, the kernel then accepts only a part of the response.
+            reader.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
+            reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+            reader.settimeout(10)
+            with contextlib.suppress(OSError):
+                reader.connect((address.hostname, address.port))
+                reader.sendall(format_head("POST /v1/search", f"Content-Length: {len(body)}") + body)
+                reader.recv(1, socket.MSG_PEEK)
+        wait_until(is_ready, "a new client is served", timeout_s=20)
 
 
 def test_unread_answers_are_bounded_and_then_dropped(cluster, connect):

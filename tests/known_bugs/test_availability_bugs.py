@@ -2,9 +2,7 @@
 
 import contextlib
 import itertools
-import json
 import os
-import socket
 import statistics
 import subprocess
 import threading
@@ -14,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from known_bugs.conditions import holds_within
 from support.binary import REPOSITORY
-from support.client import CONNECTION_ERRORS, Client, encode_json_lines
+from support.client import Client, encode_json_lines
 from support.keys import connect, create_admin_key
 from support.preload import preload_library
 from support.proxy import TcpProxy
@@ -74,42 +72,6 @@ def test_update_of_a_huge_document_does_not_time_out(start_small_cluster, sample
     with contextlib.closing(Client(cluster.urls[0], 120)) as client:
         update = {"filter": {"document": "lease"}, "set": {"state": "signed"}}
         assert client.send_request("POST", "/v1/update", update).status < 500
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 211: a sending session is never closed")
-def test_stalled_readers_leave_room_for_a_new_client(start_small_cluster):
-    cluster = start_small_cluster()
-    cluster.client.load_passages([{"id": f"p{index}", "text": "Rent is due. " * 80} for index in range(250)])
-    cluster.kill_processes("gateway-0")
-    argv = cluster.get_process("gateway-0")["argv"]
-    cluster.update_process(
-        "gateway-0", argv=["/usr/bin/prlimit", "--nofile=1024:1024", *argv]
-    )  # 576 connections
-    cluster.start_processes("gateway-0")
-    cluster.wait_for_full_answers()
-    body = json.dumps({"query": "rent", "k": 250, "timeout_ms": 10_000})
-    request = f"POST /v1/search HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: {len(body)}\r\n\r\n{body}"
-
-    def is_ready():
-        with (
-            contextlib.closing(Client(cluster.urls[0], 3)) as client,
-            contextlib.suppress(*CONNECTION_ERRORS),
-        ):
-            return client.send_request("GET", "/readyz").status == 200
-        return False
-
-    with contextlib.ExitStack() as stack:
-        for _ in range(700):
-            reader = stack.enter_context(socket.socket())
-            # As for a client that has left an Ethernet, the kernel then accepts only a part of the response.
-            reader.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
-            reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
-            reader.settimeout(10)
-            with contextlib.suppress(OSError):
-                reader.connect(("127.0.0.1", cluster.base_port))
-                reader.sendall(request.encode())
-                reader.recv(1, socket.MSG_PEEK)
-        assert holds_within(is_ready, 30)
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 212: a split does not throttle a load")
