@@ -21,6 +21,8 @@ A restart is the safe outcome there. For the same reason, the RPC handlers of no
 
 The other uses of `parse_json(...).value()` parse text that the same process has just written or validated. The one in a key's wall is bug 105.
 
+`Result` is `[[nodiscard]]`, through a declaration of `tl::expected` ahead of its header. GCC 12 does not warn about a discarded `co_await`, so clang-tidy enforces it.
+
 ## Cost
 
 Work on a worker allocates one more shared state.

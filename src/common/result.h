@@ -6,8 +6,16 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
-#include <tl/expected.hpp>
 #include <utility>
+
+// Makes a discarded Result an error of clang-tidy and a warning of GCC, which needs the attribute before
+// the definition.
+namespace tl {
+template <class T, class E>
+class [[nodiscard]] expected;  // NOLINT(readability-identifier-naming)
+}  // namespace tl
+
+#include <tl/expected.hpp>
 
 namespace driftless {
 

@@ -73,8 +73,9 @@ class GeneratedShard {
     for (std::string bytes : segment_bytes_) {
       bytes[generator_.draw_below(bytes.size())] ^=
           static_cast<char>(is_damaged ? 1 << generator_.draw_below(8) : 0);
-      WordSegment::open_bytes(bytes).map(
-          [&](const WordSegment::Pointer& segment) { segments.push_back(segment); });
+      if (const auto segment = WordSegment::open_bytes(bytes)) {
+        segments.push_back(*segment);
+      }
     }
     const ShardRows rows(*snapshot_);
     const ShardRowSet permitted_rows = select_permitted_rows(rows);
