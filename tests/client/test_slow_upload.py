@@ -1,11 +1,13 @@
 """An upload that makes progress does not time out."""
 
 import asyncio
+import types
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+from driftless import aiohttp_gateway
 from driftless.aiohttp_gateway import AiohttpGateway
 from driftless.blocking_gateway import BlockingGateway
 from driftless.gateway import Request
@@ -28,8 +30,12 @@ class SlowHandler(BaseHTTPRequestHandler):
         self.wfile.write(b"{}")
 
 
-@pytest.mark.parametrize("gateway_class", [BlockingGateway, AiohttpGateway])
-def test_upload_may_take_longer_than_the_timeout(gateway_class):
+@pytest.mark.parametrize(
+    ("gateway_class", "platform"),
+    [(BlockingGateway, "linux"), (AiohttpGateway, "linux"), (AiohttpGateway, "darwin")],
+)
+def test_upload_may_take_longer_than_the_timeout(gateway_class, platform, monkeypatch):
+    monkeypatch.setattr(aiohttp_gateway, "sys", types.SimpleNamespace(platform=platform))
     body = b"x" * (CHUNK_COUNT * CHUNK_BYTES)
 
     async def send_body(url):

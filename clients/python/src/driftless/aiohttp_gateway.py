@@ -31,6 +31,8 @@ from driftless.gateway import (
 MAX_CONNECTION_COUNT = 128
 # tcpi_last_data_sent and tcpi_last_ack_recv of Linux's struct tcp_info, in milliseconds.
 TCP_INFO_AGES = struct.Struct("44xI8xI")
+# Other systems do not report the progress of an upload, so it gets the time that it needs at this rate.
+MIN_UPLOAD_BYTES_PER_S = 16 * 1024
 
 
 def measure_upload_silence_s(connection_socket: socket.socket) -> float:
@@ -49,16 +51,19 @@ class Exchange:
     """The connection of one request. aiohttp would close it gracefully, and so still deliver the request."""
 
     timeout_s: float
+    body_bytes: int
     transport: asyncio.Transport | None = None
     protocol: Any = None
     has_timed_out: bool = False
+    is_connection_reused: bool = False
     _timer: asyncio.TimerHandle | None = None
 
     def attach_transport(self, transport: asyncio.Transport) -> None:
         self.transport = transport
         self._socket = transport.get_extra_info("socket")
         set_reset_on_close(self._socket, True)
-        self._start_timer(self.timeout_s)
+        upload_s = 0 if sys.platform == "linux" else self.body_bytes / MIN_UPLOAD_BYTES_PER_S
+        self._start_timer(self.timeout_s + upload_s)
 
     async def read_body(self, response: aiohttp.ClientResponse) -> bytes:
         chunks = []
@@ -79,7 +84,7 @@ class Exchange:
 
     def abort_connection(self) -> None:
         """The shutdown also ends a graceful close, and reaches the gateway if a fork has copied the socket."""
-        if self.transport is not None:
+        if self.transport is not None and not self.is_connection_reused:
             with contextlib.suppress(OSError):
                 set_reset_on_close(self._socket, True)
                 self._socket.shutdown(socket.SHUT_RDWR)
@@ -118,6 +123,8 @@ class ExchangeConnector(aiohttp.TCPConnector):
         super().__init__(**options)
         # A new connection can be readable too, because of TLS session tickets.
         self._used_protocols: weakref.WeakSet[Any] = weakref.WeakSet()
+        # By the ID of the protocol, which an exchange keeps alive.
+        self._last_exchanges: weakref.WeakValueDictionary[int, Exchange] = weakref.WeakValueDictionary()
         self._retired_protocols: weakref.WeakSet[Any] = weakref.WeakSet()
 
     def retire_connection(self, exchange: Exchange) -> None:
@@ -137,6 +144,9 @@ class ExchangeConnector(aiohttp.TCPConnector):
             connection = await super().connect(*arguments, **options)
         self._used_protocols.add(connection.protocol)
         exchange.protocol = connection.protocol
+        if (previous_exchange := self._last_exchanges.get(id(connection.protocol))) is not None:
+            previous_exchange.is_connection_reused = True
+        self._last_exchanges[id(connection.protocol)] = exchange
         try:
             if connection.transport is None or connection.transport.is_closing():
                 raise aiohttp.ClientConnectionError("the connection was closed before the request")
@@ -214,7 +224,7 @@ class AiohttpGateway(Gateway):
     async def _send_on_connection(
         self, session: aiohttp.ClientSession, request: Request, headers: dict[str, str]
     ) -> Attempt:
-        exchange = Exchange(request.timeout_s)
+        exchange = Exchange(request.timeout_s, len(request.body or b""))
         token = current_exchange.set(exchange)
         try:
             response = await session.request(
