@@ -18,7 +18,7 @@ if [[ "${1:-build}" == test ]]; then
     chromium chromium-driver fonts-dejavu-core python3-build python3-jsonschema python3-pip python3-selenium
     python3-setuptools python3-wheel dpkg-dev fakeroot file rocksdb-tools systemd
     dbconfig-sqlite3 glewlwyd python3-jwcrypto
-    etcd-client haproxy nginx pandoc prometheus python3-zstandard python3-aiohttp
+    etcd-client haproxy libreoffice-calc nginx pandoc prometheus python3-zstandard python3-aiohttp
   )
   # Node.js from another source includes npm, and conflicts with Debian's.
   command -v npm >/dev/null || packages+=(npm)

@@ -10,17 +10,11 @@ import pytest
 from driftless import Client, write_csv
 from support.binary import BINARY
 from support.client import encode_json_lines
+from support.csv_cells import CELLS
 
 pytestmark = pytest.mark.xdist_group("result_formats")
 
 TIMEOUT_MS = 30_000
-# Each value, and its cell.
-CELLS = [
-    ("=SUM(A1)", "'=SUM(A1)"), ("+1 555", "'+1 555"), ("-x", "'-x"), ("@cmd", "'@cmd"), (" \n=1", "' \n=1"),
-    ("\tx", "'\tx"), ("007", "'007"), ("8.10", "'8.10"), ("1e5", "'1e5"), ("1-2", "'1-2"), ("(1)", "'(1)"),
-    ("1234567890123456789", "'1234567890123456789"), (["=1", "b"], "'=1; b"), ("8.1", "8.1"), ("8.1.2", "8.1.2"),
-    ("2024-03-01", "2024-03-01"), (-2.5, "-2.5"), (True, "true"), ('a,"b";\r\n東京', 'a,"b";\r\n東京'),
-]  # fmt: skip
 
 
 @pytest.fixture(scope="module")
@@ -85,6 +79,23 @@ def test_cells_stay_text(cluster):
     assert [row["text"] for row in rows if row["kind"] == "long"] == ["é" * 16_000 + "..."]
 
 
+def test_calc_shows_each_cell_as_it_is(cluster, tmp_path):
+    """The import detects special numbers, as Excel does. The export writes what Calc shows."""
+    exported_path = tmp_path / "cells.csv"
+    exported_path.write_bytes(export_csv(cluster, "list", "--filter", "kind=cell"))
+    command = ["soffice", f"-env:UserInstallation={(tmp_path / 'profile').as_uri()}", "--headless"]
+    command += ["--infilter=CSV:44,34,76,1,,1033,false,true", "--convert-to"]
+    command += ["csv:Text - txt - csv (StarCalc):44,34,76,1,,1033,false,true,true"]
+    subprocess.run([*command, "--outdir", tmp_path / "saved", exported_path], check=True, timeout=120)
+    with open(tmp_path / "saved/cells.csv", encoding="utf-8-sig", newline="") as saved_file:
+        shown_cells = [row["'=value"] for row in csv.DictReader(saved_file)]
+    # Calc writes a boolean in capitals, and keeps one kind of line break.
+    assert shown_cells == [
+        "TRUE" if row["'=value"] == "true" else row["'=value"].replace("\r\n", "\n")
+        for row in parse_csv(exported_path.read_bytes())
+    ]
+
+
 def test_count_has_a_row_for_each_group(cluster):
     assert parse_csv(export_csv(cluster, "count", "--filter", "kind=sale")) == [{"count": "2"}]
     assert parse_csv(export_csv(cluster, "count", "--group-by", "kind")) == [
@@ -97,10 +108,10 @@ def test_python_writes_the_same_file_as_the_command(cluster, client, tmp_path):
     path = tmp_path / "results.csv"
     write_csv(client.list_passages(sort="kind", descending=True), path)
     assert path.read_bytes() == export_csv(cluster, "list", "--sort", "kind", "--descending")
-    write_csv(client.search("seller", k=30, timeout_ms=TIMEOUT_MS).hits, path)
+    write_csv(client.search("seller", k=100, timeout_ms=TIMEOUT_MS).hits, path)
     rows = [
         parse_csv(content)
-        for content in (path.read_bytes(), export_csv(cluster, "search", "seller", "--k", "30"))
+        for content in (path.read_bytes(), export_csv(cluster, "search", "seller", "--k", "100"))
     ]
     assert len(rows[0]) == len(CELLS) + 3
     assert all(

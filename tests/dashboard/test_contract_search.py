@@ -1,5 +1,7 @@
 """The contract search at /search, in a real browser."""
 
+import csv
+import json
 import subprocess
 
 import pytest
@@ -18,6 +20,7 @@ from support.browser import (
     wait_for_texts,
 )
 from support.client import encode_json_lines
+from support.csv_cells import CELLS
 from support.keys import connect, create_admin_key
 from support.waiting import wait_until
 from support.walls import create_key, put_wall
@@ -150,6 +153,19 @@ def test_exports_equal_those_of_the_command(page, cluster, tmp_path):
         assert (tmp_path / name).read_bytes() == subprocess.run(
             command, capture_output=True, check=True
         ).stdout
+
+
+def test_export_keeps_cells_as_text(page, tmp_path):
+    page.execute_cdp_cmd("Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(tmp_path)})
+    page.execute_script(
+        """const [{ saveRows }, { ExactNumber }] = await Promise.all([import("./csv_export.js"), import("./contract_requests.js")]);
+        const values = JSON.parse(arguments[0], (_, value, context) => (typeof value === "number" ? new ExactNumber(value, context.source) : value));
+        saveRows("cells.csv", values.map((value) => new Map([["value", value]])));""",
+        json.dumps([value for value, _ in CELLS]),
+    )
+    wait_until((tmp_path / "cells.csv").exists, "cells.csv is saved")
+    with open(tmp_path / "cells.csv", encoding="utf-8-sig", newline="") as file:
+        assert [row["value"] for row in csv.DictReader(file)] == [cell for _, cell in CELLS]
 
 
 def test_page_fits_a_phone(page):

@@ -1,5 +1,6 @@
 #include "cli/passages/csv_table.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
@@ -27,15 +28,32 @@ bool is_formula(std::string_view text) {
           std::string_view("=+-@").find(text[offset]) != std::string_view::npos);
 }
 
-// True for texts such as "007", "8.10", "1e5", "1-2" and "(1)", which Excel would show as other numbers or
-// dates.
+// True for texts such as "007", "8.10", "1e5", "1-2", "(1)", "5%" and "MAR-12", which a spreadsheet would
+// read as other numbers or as dates. They consist of digits, punctuation and the words of a date or a time.
 bool is_changed_as_number(const std::string& text) {
   constexpr size_t kMaxNumberBytes = 512;
+  static const std::regex number_pattern(R"((?:[\d.,\-+/:()%$ ]|€|£|¥|\d[et](?=[-+\d])|(?:)"
+                                         "jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|"
+                                         "aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|"
+                                         "nov(?:ember)?|dec(?:ember)?|(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|"
+                                         "fri|sat(?:ur)?|sun)(?:day)?|[ap]m| [ap]"
+                                         ")(?![a-z]))+",
+                                         std::regex::icase);
   static const std::regex unchanged_pattern(
       R"((0|[1-9]\d{0,10})(\.\d{0,3}[1-9])?|\d+(\.\d+){2,}|\d{4}-\d\d-\d\d)");
-  return text.size() <= kMaxNumberBytes &&
-         text.find_first_not_of("0123456789.-+/:eE() ") == std::string::npos &&
-         text.find_first_of("0123456789") != std::string::npos && !std::regex_match(text, unchanged_pattern);
+  return text.size() <= kMaxNumberBytes && text.find_first_of("0123456789") != std::string::npos &&
+         std::regex_match(text, number_pattern) && !std::regex_match(text, unchanged_pattern);
+}
+
+// A spreadsheet keeps 15 digits. Below 10^12, it rounds only after the third decimal.
+bool is_rounded_number(const std::string& text) {
+  static const std::regex pattern(R"(^-?(?=\d{13})\d(\.?\d){15})");
+  return text.size() > 15 && std::regex_search(text, pattern);
+}
+
+bool is_boolean_name(std::string_view text) {
+  return absl::EqualsIgnoreCase({text.data(), text.size()}, "true") ||
+         absl::EqualsIgnoreCase({text.data(), text.size()}, "false");
 }
 
 std::string format_cell(const json::value& value) {
@@ -46,11 +64,12 @@ std::string format_cell(const json::value& value) {
     }
   }
   std::string text = abbreviate_text(fmt::to_string(fmt::join(parts, "; ")), kMaxCellBytes);
-  if (text.empty() || is_json_number(value)) {
+  if (text.empty() || (is_json_number(value) && !is_rounded_number(text))) {
     return text;
   }
-  return fmt::format("\"{}{}\"", is_formula(text) || is_changed_as_number(text) ? "'" : "",
-                     absl::StrReplaceAll(text, {{"\"", "\"\""}}));
+  const bool is_marked =
+      is_formula(text) || is_changed_as_number(text) || (value.is_string() && is_boolean_name(text));
+  return fmt::format("\"{}{}\"", is_marked ? "'" : "", absl::StrReplaceAll(text, {{"\"", "\"\""}}));
 }
 
 }  // namespace

@@ -5,19 +5,25 @@ import { createElement } from "./elements.js";
 // Excel continues a cell of over 32,767 characters in further rows, without its quotes.
 const MAX_CELL_BYTES = 32000;
 const FORMULA_PATTERN = /^(?:[\t\r]|[ \t\r\n]*[=+\-@])/;
-const NUMBER_PATTERN = /^(?=.*\d)[\d.\-+/:eE() ]{1,512}$/;
+// Digits, punctuation and the words of a date or a time.
+const DATE_WORDS = "jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|"
+  + "nov(?:ember)?|dec(?:ember)?|(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?|[ap]m| [ap]";
+const NUMBER_PATTERN = new RegExp(String.raw`^(?=.{1,512}$)(?=.*\d)(?:[\d.,\-+/:()%$ €£¥]|\d[et](?=[-+\d])|(?:${DATE_WORDS})(?![a-z]))+$`, "i");
+// A spreadsheet keeps 15 digits. Below 10^12, it rounds only after the third decimal.
+const ROUNDED_NUMBER_PATTERN = /^-?(?=\d{13})\d(?:\.?\d){15}/;
 const UNCHANGED_NUMBER_PATTERN = /^(?:(?:0|[1-9]\d{0,10})(?:\.\d{0,3}[1-9])?|\d+(?:\.\d+){2,}|\d{4}-\d\d-\d\d)$/;
 
 const cellBuffer = new Uint8Array(MAX_CELL_BYTES);
 
 function formatCell(value) {
   let text = [value].flat().filter((element) => element !== null && element !== undefined).join("; ");
-  if (text === "" || value instanceof Number) {
+  if (text === "" || (value instanceof Number && !ROUNDED_NUMBER_PATTERN.test(text))) {
     return text;
   }
   const { read: length } = new TextEncoder().encodeInto(text, cellBuffer);
   text = length < text.length ? `${text.slice(0, length)}...` : text;
-  const isUnsafe = FORMULA_PATTERN.test(text) || (NUMBER_PATTERN.test(text) && !UNCHANGED_NUMBER_PATTERN.test(text));
+  const isUnsafe = FORMULA_PATTERN.test(text) || (NUMBER_PATTERN.test(text) && !UNCHANGED_NUMBER_PATTERN.test(text))
+    || (typeof value === "string" && /^(?:true|false)$/i.test(text));
   return `"${isUnsafe ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
 

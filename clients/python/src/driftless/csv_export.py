@@ -12,7 +12,16 @@ MAX_CELL_BYTES = 32_000
 MAX_DOCUMENT_PASSAGE_COUNT = 2**17
 PASSAGE_ID_PATTERN = re.compile(r"(.+)#(0|[1-9][0-9]*)", re.DOTALL)
 FORMULA_PATTERN = re.compile(r"[\t\r]|[ \t\r\n]*[=+\-@]")
-NUMBER_PATTERN = re.compile(r"(?=.*[0-9])[0-9.\-+/:eE() ]{1,512}")
+# Digits, punctuation and the words of a date or a time.
+NUMBER_PATTERN = re.compile(
+    r"(?=.{1,512}\Z)(?=.*\d)(?:[\d.,\-+/:()%$ €£¥]|\d[et](?=[-+\d])|(?:"
+    r"jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|"
+    r"nov(?:ember)?|dec(?:ember)?|(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?|[ap]m| [ap]"
+    r")(?![a-z]))+",
+    re.IGNORECASE | re.ASCII,
+)
+# A spreadsheet keeps 15 digits. Below 10^12, it rounds only after the third decimal.
+ROUNDED_NUMBER_PATTERN = re.compile(r"-?(?=\d{13})\d(\.?\d){15}")
 UNCHANGED_NUMBER_PATTERN = re.compile(r"(0|[1-9]\d{0,10})(\.\d{0,3}[1-9])?|\d+(\.\d+){2,}|\d{4}-\d\d-\d\d")
 
 
@@ -21,12 +30,15 @@ def format_cell(value: object) -> str:
     text = "; ".join(
         each if isinstance(each, str) else format_value(each) for each in elements if each is not None
     )
-    if not text or (isinstance(value, int | float) and not isinstance(value, bool)):
+    is_number = isinstance(value, int | float) and not isinstance(value, bool)
+    if not text or (is_number and not ROUNDED_NUMBER_PATTERN.match(text)):
         return text
     if len(text.encode()) > MAX_CELL_BYTES:
         text = text.encode()[:MAX_CELL_BYTES].decode(errors="ignore") + "..."
-    if FORMULA_PATTERN.match(text) or (
-        NUMBER_PATTERN.fullmatch(text) and not UNCHANGED_NUMBER_PATTERN.fullmatch(text)
+    if (
+        FORMULA_PATTERN.match(text)
+        or (NUMBER_PATTERN.fullmatch(text) and not UNCHANGED_NUMBER_PATTERN.fullmatch(text))
+        or (isinstance(value, str) and text.lower() in ("true", "false"))
     ):
         text = "'" + text
     return '"' + text.replace('"', '""') + '"'
