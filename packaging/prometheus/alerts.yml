@@ -19,6 +19,27 @@ groups:
         annotations:
           summary: "{{ $value }} shards cannot commit writes."
           action: "Start the nodes that `driftless status` names. Do not delete their directories. If all nodes run, check that they reach each other, and that the gateways reach them."
+      - alert: DriftlessRestoreUnfinished
+        expr: max(driftless_cluster_shards{condition="restoring"}) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards refuse reads and writes until a restore finishes."
+          action: "If the restore's command has ended, run it again."
+      - alert: DriftlessMigrationUnfinished
+        expr: max(driftless_cluster_migrating) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "The migration from an earlier release pauses all writes."
+          action: "`driftless status` shows its progress, and what it waits for."
+      - alert: DriftlessEtcdMemberDead
+        expr: max(driftless_cluster_dead_etcd_members) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} members of etcd do not answer. Without a majority of them, no failed primary is replaced."
+          action: "Start or replace the members that `driftless status` names."
       - alert: DriftlessNoActiveController
         expr: absent(driftless_controller_active == 1)
         for: 1m
@@ -142,3 +163,10 @@ groups:
         annotations:
           summary: "A model upgrade has not switched after 6 hours."
           action: "`driftless status` names the replica that the upgrade waits for. Stop that node, or run `driftless space abort`."
+      - alert: DriftlessSplitStalled
+        expr: max(driftless_cluster_remaining_splits) > 0 and changes(max(driftless_cluster_remaining_splits)[10m:1m]) == 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "No split has finished for 2 hours, and {{ $value }} remain."
+          action: "`driftless status` says what the split waits for."

@@ -88,3 +88,25 @@ tests:
       - expr: 'count(ALERTS{alertname="DriftlessResourceShortage", alertstate="firing"})'
         eval_time: 8m
         exp_samples: [{value: 1}]
+
+  - name: a lasting restore, migration or loss of an etcd member fires
+    interval: 1m
+    input_series:
+      - {series: 'driftless_cluster_shards{condition="restoring"}', values: 0x4 3x20 0x5}
+      - {series: 'driftless_cluster_migrating', values: 0x4 1x20 0x5}
+      - {series: 'driftless_cluster_dead_etcd_members', values: 0x4 1x20 0x5}
+    promql_expr_test:
+      - expr: &lasting 'count(ALERTS{alertname=~"Driftless(RestoreUnfinished|MigrationUnfinished|EtcdMemberDead)", alertstate="firing"})'
+        eval_time: 22m
+        exp_samples: [{value: 3}]
+      - {expr: *lasting, eval_time: 6m, exp_samples: []}
+      - {expr: *lasting, eval_time: 28m, exp_samples: []}
+
+  - name: splits fire only once they make no progress
+    interval: 5m
+    input_series:
+      - {series: 'driftless_cluster_remaining_splits', values: 4x11 3x11 2x11 1x35 0x35}
+    promql_expr_test:
+      - {expr: &stalled 'count(ALERTS{alertname="DriftlessSplitStalled", alertstate="firing"})', eval_time: 4h, exp_samples: []}
+      - {expr: *stalled, eval_time: 350m, exp_samples: [{value: 1}]}
+      - {expr: *stalled, eval_time: 530m, exp_samples: []}

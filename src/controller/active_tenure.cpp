@@ -33,7 +33,8 @@ std::vector<EtcdMemberState> list_etcd_members(const ControllerOptions& options,
                                                const std::vector<bool>& is_alive) {
   std::vector<EtcdMemberState> members(is_alive.size());
   for (size_t index = 0; index < members.size(); ++index) {
-    members[index] = {options.etcd_zones.empty() ? "" : options.etcd_zones[index], is_alive[index]};
+    members[index] = {options.etcd_zones.empty() ? "" : options.etcd_zones[index], is_alive[index],
+                      options.etcd_urls[index]};
   }
   return members;
 }

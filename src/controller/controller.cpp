@@ -96,9 +96,7 @@ class Controller::State {
       }
     });
     election_thread_ = std::jthread([this](const std::stop_token& stop) { run_elections(stop); });
-    if (!options_.etcd_zones.empty()) {
-      etcd_probe_thread_ = std::jthread([this](const std::stop_token& stop) { probe_etcd_members(stop); });
-    }
+    etcd_probe_thread_ = std::jthread([this](const std::stop_token& stop) { probe_etcd_members(stop); });
     return {};
   }
 

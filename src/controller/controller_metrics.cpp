@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "common/metrics.h"
+#include "controller/coordinator/state_report.h"
 #include "controller/planning/replica_moves.h"
 #include "membership/cluster_state.h"
 #include "replication/configuration.h"
@@ -40,12 +41,13 @@ void publish_shard_metrics(const ClusterModel& model) {
                                           ? 0
                                           : 1;
     condition_counts["moving"] += shard.record && !list_incoming_nodes(*shard.record).empty() ? 1 : 0;
+    condition_counts["restoring"] += has_unfinished_restore(model, shard) ? 1 : 0;
     grant_count += shard.repair_grants.size();
   }
   for (const auto& [state, count] : state_counts) {
     set_gauge("replicas", "Replicas by state", count, {{"state", std::string(state)}});
   }
-  for (const char* condition : {"excluded", "degraded", "unwritable", "moving"}) {
+  for (const char* condition : {"excluded", "degraded", "unwritable", "moving", "restoring"}) {
     set_gauge("shards", "Shards by condition", condition_counts[condition], {{"condition", condition}});
   }
   set_gauge("repair_grants", "Replicas that may repair now", grant_count);
@@ -96,6 +98,14 @@ void publish_cluster_metrics(const ClusterModel* active_model, std::span<const E
   set_gauge("shortages", "Kinds of work that wait or are refused for lack of disk space or memory",
             shortage_count);
   set_gauge("upgrading", "1 while a target space is being built", model.cluster.spaces().has_target());
+  set_gauge("migrating", "1 while a migration from an earlier release pauses writes",
+            model.shard_map.is_migrating());
+  const SplitCounts splits = model.shard_map.get_split_counts();
+  set_gauge("remaining_splits", "Splits that are running or have yet to start",
+            std::max(model.cluster.target_shard_count(), model.cluster.shard_count() + splits.started) -
+                model.cluster.shard_count() - splits.switched);
+  set_gauge("dead_etcd_members", "Members of etcd that do not answer the active controller",
+            std::ranges::count(etcd_members, false, &EtcdMemberState::is_alive));
   active_gauge.Set(active_model == nullptr ? 0 : 1);
 }
 

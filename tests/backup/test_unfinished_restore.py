@@ -10,6 +10,7 @@ import pytest
 from support.binary import BINARY
 from support.client import Client, encode_json_lines
 from support.http_proxy import run_http_proxy
+from support.metrics import read_cluster_metric
 from support.proxy import TcpProxy
 from support.recovery import set_argument
 from support.waiting import wait_until
@@ -64,6 +65,8 @@ def test_cluster_serves_nothing_until_the_restore_is_resumed(backups, start_clus
     target.start_all()
     search = target.client.send_request("POST", "/v1/search", {"query": "rent", "allow_partial": False})
     search.expect_error(503)
+    series = 'driftless_cluster_shards{condition="restoring"}'
+    wait_until(lambda: read_cluster_metric(target, series) == 3, "the gauge counts the shards")
     requests = [
         ("POST", "/v1/count", {}),
         ("POST", "/v1/list", {}),

@@ -14,6 +14,7 @@ from support.client import make_passage_path
 from support.cluster import Cluster
 from support.database_files import flip_bit
 from support.format1_model import write_format1_model
+from support.metrics import read_cluster_metric
 from support.waiting import wait_until
 from test_migration import Release
 from write_migration_archive import BASE_PORT, connect
@@ -79,6 +80,7 @@ def test_migration_waits_for_a_lost_text_until_its_passage_is_deleted(packed_clu
         lambda state: "is damaged" in state["migration"]["waiting_for"], "the migration waits for a text"
     )
     assert client.get_cluster_state()["migration"]["stage"] == "copying"
+    wait_until(lambda: read_cluster_metric(cluster, "driftless_cluster_migrating") == 1, "the gauge is set")
     (damaged_id,) = re.findall(r'waits for the passage "(.+)"', cluster.read_log("node-0"))
     del texts[damaged_id]
     for intact_id in texts:

@@ -13,3 +13,8 @@ def read_node_metric(cluster, node_name, series):
     client.close()
     match = re.search(rf"^{re.escape(series)} (\S+)", metrics, re.MULTILINE)
     return float(match[1]) if match else 0
+
+
+def read_cluster_metric(cluster, series):
+    """A standby controller reports 0."""
+    return max(read_node_metric(cluster, name, series) for name in cluster.list_names("controller"))

@@ -145,7 +145,7 @@ void print_shards(const json::array& shards) {
     if (const json::value* reason = shard.as_object().if_contains("blocked_reason")) {
       fmt::print("       cannot commit writes: {}\n", format_text(*reason));
     } else if (const json::value* failure = shard.as_object().if_contains("write_failure")) {
-      fmt::print("       this gateway's last write failed: {}\n", format_text(*failure));
+      fmt::print("       this gateway's last request failed: {}\n", format_text(*failure));
     }
     if (const json::value* command = shard.as_object().if_contains("unblock_command")) {
       fmt::print("       to give up the disks that it waits for: {}\n", format_text(*command));
@@ -175,6 +175,9 @@ void print_state(const json::object& state) {
              format_count(state.at("drift_alarm_count")));
   for (const char* role : {"nodes", "gateways", "controllers"}) {
     print_members(role, state.at(role).as_array());
+  }
+  if (const json::value* members = state.if_contains("etcd_members")) {
+    print_members("etcd members", members->as_array());
   }
   if (state.contains("cluster_version")) {
     print_releases(state);

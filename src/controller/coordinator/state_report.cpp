@@ -91,10 +91,6 @@ void add_shard_details(const ClusterModel& model, const ShardState& shard, json:
           "its replicas hold different passages, and no majority of them agrees: start the missing "
           "replicas, or stop the node with the wrong data and move its database/ elsewhere");
     }
-    if (status != nullptr && status->has_unfinished_restore() && replica.is_serving()) {
-      details.emplace("blocked_reason", kUnfinishedRestoreMessage);
-      details["searchable"] = false;
-    }
     const proto::SpaceReport* report =
         status == nullptr
             ? nullptr
@@ -105,6 +101,10 @@ void add_shard_details(const ClusterModel& model, const ShardState& shard, json:
           status->vectors().needs_repair_grant() && !shard.repair_grants.contains(replica.node());
       details["replicas"].at(index).as_object()["repair"] = std::move(repair);
     }
+  }
+  if (has_unfinished_restore(model, shard)) {
+    details.emplace("blocked_reason", kUnfinishedRestoreMessage);
+    details["searchable"] = false;
   }
   if (const Status status = shard.check_copy_count(model.cluster.replica_count()); !status) {
     details.emplace("blocked_reason", status.error().message);
@@ -138,6 +138,14 @@ json::array format_zones(const Coordinator& coordinator) {
                                  {"problems", json::value_from(problems)}});
   }
   return zones;
+}
+
+json::array format_etcd_members(const Coordinator& coordinator) {
+  json::array members;
+  for (const EtcdMemberState& member : coordinator.get_etcd_members()) {
+    members.push_back(json::object{{"name", member.url}, {"alive", member.is_alive}});
+  }
+  return members;
 }
 
 json::value format_upgrade(const ClusterModel& model) {
@@ -236,6 +244,13 @@ std::string find_pending_condition(const Coordinator& coordinator) {
 
 }  // namespace
 
+bool has_unfinished_restore(const ClusterModel& model, const ShardState& shard) {
+  return std::ranges::any_of(shard.route.replicas(), [&](const proto::ReplicaRoute& replica) {
+    const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.get_id());
+    return status != nullptr && status->has_unfinished_restore() && replica.is_serving();
+  });
+}
+
 proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
                                                  std::string_view controller_name) {
   const ClusterModel& model = coordinator.get_model();
@@ -250,6 +265,7 @@ proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
   state["split"] = format_split(model);
   add_node_details(model, coordinator.get_options().rebuild_timeout, state["nodes"].as_array());
   state["shortages"] = json::value_from(coordinator.list_shortages());
+  state["etcd_members"] = format_etcd_members(coordinator);
   state["zones"] = format_zones(coordinator);
   state["upgrade"] = format_upgrade(model);
   state["release_upgrade"] = format_release_upgrade(model);

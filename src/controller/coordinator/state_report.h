@@ -7,6 +7,8 @@
 
 namespace driftless {
 
+bool has_unfinished_restore(const ClusterModel& model, const ShardState& shard);
+
 proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
                                                  std::string_view controller_name);
 

@@ -13,6 +13,7 @@ namespace driftless {
 struct EtcdMemberState {
   std::string zone;  // Empty if it is not declared.
   bool is_alive = true;
+  std::string url;
 };
 
 // What would remain if a zone were lost now. A process without a zone may be in any, so it does not remain.

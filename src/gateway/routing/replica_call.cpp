@@ -40,8 +40,13 @@ Task<Result<std::string>> call_any_replica(const GatewayContext& context, ShardI
                                            ShardScope scope) {
   const TaskExecutor executor = co_await boost::asio::this_coro::executor;
   Error cause{ErrorCode::kUnavailable};
+  const auto record_timeout = [&, start_time = Clock::now()] {
+    context.write_failures->record_timeout(context.cluster_loop, shard, ShardCallKind::kRead, start_time,
+                                           "no replica answered a read: " + cause.message);
+  };
   while (true) {
     if (const Status status = check_client_connected(executor); !status) {
+      record_timeout();
       co_return tl::unexpected(status.error());
     }
     HedgedRequest request{list_replica_addresses(*context.topology_source.get_topology().value(), shard),
@@ -57,6 +62,7 @@ Task<Result<std::string>> call_any_replica(const GatewayContext& context, ShardI
         });
     if (reply || reply.error().code == ErrorCode::kOverloaded ||
         reply.error().code == ErrorCode::kInvalidArgument) {
+      context.write_failures->record_success(shard, ShardCallKind::kRead);
       co_return reply;
     }
     if (scope == ShardScope::kKeys && context.topology_source.get_shard_map().is_split(shard)) {
@@ -64,6 +70,7 @@ Task<Result<std::string>> call_any_replica(const GatewayContext& context, ShardI
     }
     cause = add_previous_failure(std::move(reply.error()), cause.message, deadline);
     if (Clock::now() + 2 * kRetryBackoff >= deadline) {
+      record_timeout();
       co_return make_error(ErrorCode::kUnavailable, "no replica of shard {} answered before the deadline: {}",
                            to_underlying(shard), cause.message);
     }

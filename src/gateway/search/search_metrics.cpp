@@ -80,6 +80,7 @@ void count_search(SearchOutcome outcome) {
       result.push_back(&get_counter("searches_total", "Searches by outcome.", {{"outcome", name}}));
     }
     result.push_back(&get_counter("searches_abandoned_total", "Searches whose client has disconnected."));
+    result.push_back(&get_counter("searches_invalid_total", "Searches that the nodes refused as invalid."));
     return result;
   }();
   counters[to_underlying(outcome)]->Increment();

@@ -23,7 +23,7 @@ enum class TextSource { kScan, kFetch };
 void count_received_texts(TextSource source, size_t text_count);
 
 // kAbandoned has a counter of its own, because a client that disconnects says nothing about the cluster.
-enum class SearchOutcome { kFull, kPartial, kRefused, kFailed, kAbandoned };
+enum class SearchOutcome { kFull, kPartial, kRefused, kFailed, kAbandoned, kInvalid };
 
 void count_search(SearchOutcome outcome);
 

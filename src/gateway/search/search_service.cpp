@@ -8,6 +8,7 @@
 #include "gateway/search/answer_reranking.h"
 #include "gateway/search/search_metrics.h"
 #include "gateway/search/winner_verification.h"
+#include "http/message.h"
 
 namespace driftless {
 namespace {
@@ -149,7 +150,10 @@ SearchOutcome classify_outcome(const Result<SearchAnswer>& answer) {
   if (answer) {
     return answer->excluded.empty() ? SearchOutcome::kFull : SearchOutcome::kPartial;
   }
-  return answer.error().code == ErrorCode::kOverloaded ? SearchOutcome::kRefused : SearchOutcome::kFailed;
+  if (answer.error().code == ErrorCode::kOverloaded) {
+    return SearchOutcome::kRefused;
+  }
+  return get_http_status(answer.error().code) < 500 ? SearchOutcome::kInvalid : SearchOutcome::kFailed;
 }
 
 }  // namespace

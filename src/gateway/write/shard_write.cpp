@@ -180,7 +180,7 @@ class ShardWrite {
       if (reply) {
         context_.view_store.record_commit(
             shard_, {Epoch{reply->committed_epoch()}, LogPosition{reply->committed_position()}});
-        context_.write_failures->record_commit(shard_);
+        context_.write_failures->record_success(shard_, ShardCallKind::kWrite);
         co_return reply;
       }
       cause = add_previous_failure(std::move(reply.error()), cause.message, deadline_);
@@ -191,13 +191,14 @@ class ShardWrite {
         cause = {cause.code == ErrorCode::kOverloaded ? cause.code : ErrorCode::kUnavailable,
                  fmt::format("shard {} did not acknowledge the write within {} s: {}", to_underlying(shard_),
                              kWriteTimeout.count(), cause.message)};
-        if (cause.code == ErrorCode::kUnavailable) {
-          context_.write_failures->record_timeout(context_.cluster_loop, shard_, cause.message);
-        }
         break;
       }
       context_.topology_source.request_refresh();
       co_await sleep_for(backoff);
+    }
+    if (is_retryable(cause.code) && cause.code != ErrorCode::kOverloaded) {
+      context_.write_failures->record_timeout(context_.cluster_loop, shard_, ShardCallKind::kWrite,
+                                              deadline_ - kWriteTimeout, cause.message);
     }
     if (is_outcome_unknown_) {
       cause = {ErrorCode::kUnavailable, cause.message + "; the write may still be applied"};

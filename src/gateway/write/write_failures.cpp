@@ -6,13 +6,22 @@ namespace driftless {
 namespace {
 
 constexpr Duration kFailureLifetime = std::chrono::minutes(5);
+constexpr Duration kMinReportedDuration = std::chrono::seconds(3);
 
 }  // namespace
 
-void WriteFailures::record_timeout(EventLoop& loop, ShardId shard, std::string message) {
+void WriteFailures::record_timeout(EventLoop& loop, ShardId shard, ShardCallKind kind, TimePoint start_time,
+                                   std::string message) {
   const TimePoint time = Clock::now();
+  if (time - start_time < kMinReportedDuration) {
+    return;
+  }
   const MutexLock lock(mutex_);
-  failures_[shard] = {std::move(message), time};
+  Failure& entry = failures_[shard];
+  if (kind < entry.kind) {
+    return;
+  }
+  entry = {std::move(message), time, kind};
   publish_count(failures_.size());
   loop.post_after(kFailureLifetime, [this, shard, time] {
     const MutexLock expiry_lock(mutex_);
@@ -24,9 +33,11 @@ void WriteFailures::record_timeout(EventLoop& loop, ShardId shard, std::string m
   });
 }
 
-void WriteFailures::record_commit(ShardId shard) {
+void WriteFailures::record_success(ShardId shard, ShardCallKind kind) {
   const MutexLock lock(mutex_);
-  if (failures_.erase(shard) > 0) {
+  if (const auto failure = failures_.find(shard);
+      failure != failures_.end() && failure->second.kind <= kind) {
+    failures_.erase(failure);
     publish_count(failures_.size());
   }
 }
@@ -41,7 +52,7 @@ std::map<ShardId, std::string> WriteFailures::list_messages() const {
 }
 
 void WriteFailures::publish_count(size_t shard_count) {
-  get_gauge("gateway_unwritable_shards", "Shards on which this gateway's last write timed out")
+  get_gauge("gateway_unwritable_shards", "Shards that left this gateway's last write or read unanswered")
       .Set(static_cast<double>(shard_count));
 }
 

@@ -1,5 +1,5 @@
-// The shards on which this gateway's last write timed out. Heartbeats do not show that: the nodes may all
-// reach the controller, but not each other.
+// The shards that left this gateway's last write unanswered, or a read, with which many writes begin.
+// Heartbeats do not show that: the nodes may all reach the controller, but not each other.
 #pragma once
 
 #include <map>
@@ -10,14 +10,19 @@
 
 namespace driftless {
 
+enum class ShardCallKind : uint8_t { kRead, kWrite };
+
 // Thread-safe.
 class WriteFailures {
  public:
   WriteFailures() { publish_count(0); }
 
-  // The failure expires on loop after a few minutes, since no later write may come to clear it.
-  void record_timeout(EventLoop& loop, ShardId shard, std::string message);
-  void record_commit(ShardId shard);
+  // Ignores a call that ended within the time of a failover. The failure expires on loop after a few
+  // minutes, since no later call may come to clear it.
+  void record_timeout(EventLoop& loop, ShardId shard, ShardCallKind kind, TimePoint start_time,
+                      std::string message);
+  // A read does not clear the failure of a write.
+  void record_success(ShardId shard, ShardCallKind kind);
 
   std::map<ShardId, std::string> list_messages() const;
 
@@ -25,6 +30,7 @@ class WriteFailures {
   struct Failure {
     std::string message;
     TimePoint time;
+    ShardCallKind kind = ShardCallKind::kRead;
   };
 
   static void publish_count(size_t shard_count);
