@@ -1,9 +1,9 @@
 """An upload that makes progress does not time out."""
 
 import asyncio
-import types
 import threading
 import time
+import types
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest

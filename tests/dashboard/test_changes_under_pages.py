@@ -5,6 +5,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from support.browser import (
     click_element,
+    intercept_requests,
     press_button,
     read_texts,
     run_search,
@@ -51,13 +52,6 @@ def open_search(browser, cluster, match, hit_count):
     browser.get(f"{cluster.urls[0]}/search#match={match}")
     wait_for_count(browser, "#hits > li", hit_count)
     wait_for_text(browser, "#total", "contract")
-
-
-def intercept_requests(browser, path, replacement):
-    """replacement is a JavaScript expression for the result of fetch."""
-    browser.execute_script(
-        f"const send = fetch; fetch = (path, options) => path === '{path}' ? {replacement} : send(path, options);"
-    )
 
 
 @pytest.mark.parametrize("path", ["/", "/search"])

@@ -82,3 +82,10 @@ def wait_for_texts(page, selector, expected_texts):
 
 def press_button(page, label):
     page.find_element(By.XPATH, f"//button[normalize-space() = '{label}']").send_keys(Keys.ENTER)
+
+
+def intercept_requests(browser, path, replacement):
+    """replacement is a JavaScript expression for the result of fetch."""
+    browser.execute_script(
+        f"const send = fetch; fetch = (path, options) => path === '{path}' ? {replacement} : send(path, options);"
+    )

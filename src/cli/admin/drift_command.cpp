@@ -117,6 +117,9 @@ void print_incident(const json::value& incident) {
                            ? "The embedder passed all anchors, so only stored data was damaged."
                            : "Not determined yet.");
   }
+  if (repaired_ms == nullptr) {  // The process reports the counts when its repair ends.
+    return;
+  }
   print_row("vectors", fmt::format("{} damaged, {} re-embedded, {} copied",
                                    format_field(incident, "damaged_vector_count"),
                                    format_field(incident, "reembedded_vector_count"),

@@ -80,6 +80,9 @@ export async function requestText(path, body, timeoutMs = REQUEST_TIMEOUT_MS, ke
   return text;
 }
 
+// Returns the query of a search that has only terms and connectors.
+export const removeConnectors = (match) => match.replace(/\b(AND|OR|NOT)\b(?=.)/g, "");
+
 export const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
 // While it is positive, the dashboard does not poll, which would use up the key's rate.

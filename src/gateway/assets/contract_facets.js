@@ -1,5 +1,5 @@
 // The filters beside the hits of the contract search: the values of a field with their numbers of contracts, or a range.
-import { fetchCount, listFilters } from "./contract_requests.js";
+import { describeError, fetchCount, listFilters } from "./contract_requests.js";
 import { createElement, formatCount, getElement } from "./elements.js";
 
 const MAX_FACET_COUNT = 20;
@@ -17,6 +17,13 @@ function replaceValues(parameters, name, values) {
   return changed;
 }
 
+// Returns parameters with the ranges that the side panel shows, so that no other change discards one that has been typed.
+export const addTypedRanges = (parameters) =>
+  [...getElement("facets").querySelectorAll("form input")].reduce(
+    (changed, { name, value }) => replaceValues(changed, name, value.trim() ? [value.trim()] : []),
+    parameters,
+  );
+
 // The counts ignore the field's own choices, which are alternatives.
 async function createValueList(field, { parameters, hasContracts, runSearch }) {
   const name = `is:${field}`;
@@ -27,7 +34,7 @@ async function createValueList(field, { parameters, hasContracts, runSearch }) {
   groups.push(...chosen.filter((value) => !groups.some((group) => group.value === value)).map((value) => ({ value, count: 0 })));
   const createChoice = ({ value, count }) => {
     const checked = chosen.includes(value);
-    const onchange = () => runSearch(replaceValues(parameters, name, checked ? chosen.filter((each) => each !== value) : [...chosen, value]));
+    const onchange = () => runSearch(replaceValues(addTypedRanges(parameters), name, checked ? chosen.filter((each) => each !== value) : [...chosen, value]));
     const checkbox = createElement("input", { type: "checkbox", checked, onchange });
     return createElement("label", {}, checkbox, createElement("bdi", {}, value), createElement("small", {}, formatCount(count)));
   };
@@ -51,26 +58,26 @@ async function createRangeForm(field, { parameters, runSearch }) {
   const form = createElement("form", { className: "row" }, ...inputs, createElement("button", {}, "Set"));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    runSearch(inputs.reduce((changed, { name, value }) => replaceValues(changed, name, value.trim() ? [value.trim()] : []), parameters));
+    runSearch(addTypedRanges(parameters));
   });
   return [form];
 }
 
-function createFacet({ field, type }, index, view) {
+function createFacet({ field, type, isOpen }, index, view) {
   const content = createElement("div", {}, createElement("small", {}, "Counting…"));
   const summary = createElement("summary", {}, createElement("bdi", {}, field));
-  const facet = createElement("details", { open: openStates.get(field) ?? index < INITIALLY_OPEN_COUNT }, summary, content);
+  const facet = createElement("details", { open: isOpen ?? openStates.get(field) ?? index < INITIALLY_OPEN_COUNT }, summary, content);
   summary.addEventListener("click", () => openStates.set(field, !facet.open));
   // An open facet gets this event too.
   async function loadContent() {
-    const showError = (error) => [createElement("small", {}, `The count failed: ${error.message}.`)];
+    const showError = (error) => [createElement("small", {}, `The count failed: ${describeError(error)}.`)];
     content.replaceChildren(...(await (type === "keyword" ? createValueList : createRangeForm)(field, view).catch(showError)));
   }
   facet.addEventListener("toggle", loadContent, { once: true });
   return facet;
 }
 
-// fields has {field, type}. view has the search's parameters, hasContracts, and the function runSearch(parameters).
+// fields has {field, type, isOpen}, of which isOpen is optional. view has the search's parameters, hasContracts, and the function runSearch(parameters).
 export function renderFacets(fields, view) {
   getElement("facets").replaceChildren(...fields.slice(0, MAX_FACET_COUNT).map((field, index) => createFacet(field, index, view)));
 }
@@ -80,7 +87,7 @@ export function renderActiveFilters(parameters, runSearch) {
   const conditions = listFilters(parameters).map(({ name, operator, field, value }) => [name, value, `${field}${{ is: ":", gte: " from", lte: " to" }[operator]} ${value}`]);
   conditions.push(...parameters.getAll("like").map((id) => ["like", id, `Like ${id}, in other contracts`]));
   const buttons = conditions.map(([name, value, label]) => {
-    const onclick = () => runSearch(replaceValues(parameters, name, parameters.getAll(name).filter((each) => each !== value)));
+    const onclick = () => runSearch(replaceValues(addTypedRanges(parameters), name, parameters.getAll(name).filter((each) => each !== value)));
     return createElement("button", { onclick, ariaLabel: `Remove ${label}` }, createElement("bdi", {}, label), " ×");
   });
   getElement("active-filters").replaceChildren(...buttons);

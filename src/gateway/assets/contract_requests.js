@@ -5,7 +5,7 @@
 //   like_hash         the hash of that text. A link must not hold the text, which a wall may hide from its recipient.
 //   is:FIELD          an accepted value, repeatable
 //   gte:FIELD, lte:FIELD   the bounds of a range
-import { requestText, retryRateLimited } from "./api.js";
+import { removeConnectors, requestText, retryRateLimited } from "./api.js";
 import { DocumentChangedError, getDocumentId } from "./document_versions.js";
 
 const SEARCH_TIMEOUT_MS = 10000;
@@ -29,6 +29,10 @@ async function sendRequest(path, body) {
   const text = await retryRateLimited(() => requestText(path, body, REQUEST_TIMEOUT_MS));
   return JSON.parse(text, (_, value, context) => (typeof value === "number" ? new ExactNumber(value, context?.source) : value));
 }
+
+// The message of a 503 names shards and addresses, which mean nothing to this page's users.
+export const describeError = ({ status, message }) =>
+  ({ 409: "the model has changed, so search again", 503: "the index is unavailable, so try again in a moment" })[status] ?? message;
 
 // Returns {name, operator, field, value} for each filter parameter.
 export const listFilters = (parameters) =>
@@ -68,7 +72,7 @@ export async function buildSearch(parameters, likedTexts) {
   const liked = parameters.get("like");
   const query = liked
     ? await fetchLikedText(parameters, likedTexts)
-    : (parameters.get("q") ?? parameters.get("match").replace(/\b(AND|OR|NOT)\b(?=.)/g, ""));
+    : (parameters.get("q") ?? removeConnectors(parameters.get("match")));
   // Nearly each word of a hit would be among those of a whole passage.
   const highlight = !liked || parameters.has("match");
   return { query, ...buildConditions(parameters), highlight, collapse: "document", allow_partial: false, timeout_ms: SEARCH_TIMEOUT_MS };

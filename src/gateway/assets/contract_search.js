@@ -1,7 +1,7 @@
 // The contract search: runs the search of the current history entry, and shows its total, its facets and its hits.
-import { clearFacets, renderActiveFilters, renderFacets } from "./contract_facets.js";
+import { addTypedRanges, clearFacets, renderActiveFilters, renderFacets } from "./contract_facets.js";
 import { createContractRow, isUserField } from "./contract_hits.js";
-import { buildSearch, fetchBestHits, fetchContracts, fetchCount, fetchSchema, hashText } from "./contract_requests.js";
+import { buildSearch, describeError, fetchBestHits, fetchContracts, fetchCount, fetchSchema, hashText, listFilters } from "./contract_requests.js";
 import { convertHitToRow, saveRows } from "./csv_export.js";
 import { DocumentVersions } from "./document_versions.js";
 import { formatCount, getElement } from "./elements.js";
@@ -30,7 +30,7 @@ async function runStep(results, description, step) {
     await step(() => results === currentResults);
   } catch (error) {
     if (results === currentResults) {
-      renderStatus("error", `${description} failed: ${error.status === 409 ? "the model has changed, so search again" : error.message}.`);
+      renderStatus("error", `${description} failed: ${describeError(error)}.`);
     }
   }
 }
@@ -105,6 +105,12 @@ async function showSummary(results, isCurrent) {
   }
 }
 
+// After a failure, the ranges in use stay, since one of them may be its cause.
+function renderRanges(parameters) {
+  const names = new Set(listFilters(parameters).filter(({ operator }) => operator !== "is").map(({ field }) => field));
+  renderFacets([...names].map((field) => ({ field, isOpen: true })), { parameters, runSearch });
+}
+
 function findSimilar({ id, text }) {
   const parameters = new URLSearchParams(currentResults.parameters);
   ["q", "match", "scope"].forEach((name) => parameters.delete(name));
@@ -134,13 +140,19 @@ function showSearch(parameters) {
     if (isCurrent()) {
       results.search = search;
       declarations.forEach(({ field, type }) => fieldTypes.set(field, type));
-      await showNextPage(results, isCurrent);
+      await showNextPage(results, isCurrent).catch((error) => {
+        if (isCurrent()) {
+          renderRanges(parameters);
+        }
+        throw error;
+      });
     }
     if (isCurrent()) {
       // The error replaces the total, where a later page does not erase it.
       await showSummary(results, isCurrent).catch((error) => {
         if (isCurrent()) {
-          getElement("total").textContent = `The count failed: ${error.message}.`;
+          getElement("total").textContent = `The count failed: ${describeError(error)}.`;
+          renderRanges(parameters);
         }
       });
     }
@@ -154,7 +166,7 @@ function runSearch(parameters) {
 
 // The filters stay. A new description or new terms replace "More like this".
 function readForm() {
-  const parameters = new URLSearchParams(currentResults?.parameters ?? loadSearch());
+  const parameters = addTypedRanges(new URLSearchParams(currentResults?.parameters ?? loadSearch()));
   const [q, match] = [getElement("query").value.trim(), getElement("match").value.trim()];
   const [like, likeHash] = ["like", "like_hash"].map((name) => q === "" && match === "" && parameters.get(name));
   for (const [name, value] of Object.entries({ q, match, like, like_hash: likeHash, scope: getElement("scope").value === "document" && "document" })) {

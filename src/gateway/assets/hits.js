@@ -37,20 +37,21 @@ function createField([name, value], maxValueCount) {
 }
 
 function createMetadata(metadata) {
-  // The digests that `load` adds must not displace the user's fields.
+  // The digests that `load` adds show only on request.
   const isDigest = ([name]) => /^document_(source|load|digest|content)$/.test(name);
   const entries = Object.entries(metadata).sort((first, second) => isDigest(first) - isDigest(second));
+  const listedFieldCount = Math.min(MAX_LISTED_FIELD_COUNT, entries.filter((entry) => !isDigest(entry)).length);
   const fields = createElement("span", {});
   const button = createElement("button", { className: "link all-metadata" });
   function renderFields(isComplete) {
-    const [maxFieldCount, maxValueCount] = isComplete ? [Infinity, Infinity] : [MAX_LISTED_FIELD_COUNT, MAX_LISTED_VALUE_COUNT];
+    const [maxFieldCount, maxValueCount] = isComplete ? [Infinity, Infinity] : [listedFieldCount, MAX_LISTED_VALUE_COUNT];
     fields.classList.toggle("complete", isComplete);
     fields.replaceChildren(...entries.slice(0, maxFieldCount).map((entry) => createField(entry, maxValueCount)));
     Object.assign(button, { ariaExpanded: String(isComplete), textContent: isComplete ? "Less metadata" : "All metadata" });
   }
   renderFields(false);
   button.addEventListener("click", () => renderFields(button.ariaExpanded === "false"));
-  const isShortened = entries.length > MAX_LISTED_FIELD_COUNT || entries.some(([, value]) => [value].flat().length > MAX_LISTED_VALUE_COUNT);
+  const isShortened = entries.length > listedFieldCount || entries.some(([, value]) => [value].flat().length > MAX_LISTED_VALUE_COUNT);
   const control = createElement("span", { hidden: !isShortened }, " · ", button);
   // Whether the style sheet cuts a name or value depends on the window's width.
   const observer = new ResizeObserver((changes) => (control.hidden &&= changes.every(({ target }) => target.scrollWidth <= target.clientWidth)));

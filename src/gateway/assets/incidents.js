@@ -16,7 +16,8 @@ function createIncidentRow(incident) {
   const repairSeconds = (incident.repaired_unix_ms - incident.detected_unix_ms) / 1000;
   const facts = [
     `found by ${incident.detector.replaceAll("_", " ")}`,
-    `${formatCount(incident.damaged_vector_count)} damaged vectors`,
+    // The process reports the count when its repair ends, unless it has restarted before.
+    ...(isRepaired && incident.damaged_vector_count > 0 ? [`${formatCount(incident.damaged_vector_count)} damaged vectors`] : []),
     ...(incident.measured_space ? [`measured space ${incident.measured_space.slice(0, 8)}`] : []),
   ];
   return createElement(

@@ -137,7 +137,7 @@ export function clearSearch() {
 // The form must show the search of the current history entry.
 function runSearch(parameters) {
   clearResults();
-  if (!parameters.has("q")) {
+  if (!parameters.has("q") && !parameters.has("match")) {
     return;
   }
   const request = buildRequest(parameters);

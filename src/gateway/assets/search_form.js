@@ -1,4 +1,5 @@
 // The search form, and its two serializations: URL parameters and the body of POST /v1/search.
+import { removeConnectors } from "./api.js";
 import { getElement } from "./elements.js";
 
 // Reading texts can take longer than the gateway's default timeout.
@@ -40,6 +41,10 @@ function updateCollapseField() {
   input.hidden = input.disabled = getElement("collapse").value !== "field";
 }
 
+function updateQueryRequirement() {
+  getElement("query").required = getElement("match").value === "";
+}
+
 // A filter row counts only once it is complete.
 export function readForm() {
   const rows = [...getElement("filters").children];
@@ -57,6 +62,7 @@ export function fillForm(parameters) {
   getElement("filters").replaceChildren();
   listFilters(parameters).forEach(addFilterRow);
   updateCollapseField();
+  updateQueryRequirement();
 }
 
 // Several "is" rows of one field are alternatives. All other rows have to hold.
@@ -78,7 +84,7 @@ export function buildFilter(rows) {
 export function buildRequest(parameters) {
   const match = parameters.get("match") ?? undefined;
   return {
-    query: parameters.get("q"),
+    query: parameters.get("q") ?? removeConnectors(match),
     match,
     timeout_ms: match ? MATCH_TIMEOUT_MS : undefined,
     filter: buildFilter(listFilters(parameters)),
@@ -104,3 +110,4 @@ export function filterByValue(field, value) {
 
 getElement("add-filter").addEventListener("click", () => addFilterRow().firstElementChild.focus());
 getElement("collapse").addEventListener("change", updateCollapseField);
+getElement("match").addEventListener("input", updateQueryRequirement);
