@@ -1,10 +1,7 @@
 """Splits, moves and requests that stall."""
 
-import contextlib
 import itertools
-import os
 import statistics
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from known_bugs.conditions import holds_within
 from support.binary import REPOSITORY
-from support.client import Client, encode_json_lines
+from support.client import encode_json_lines
 from support.keys import connect, create_admin_key
 from support.preload import preload_library
 from support.proxy import TcpProxy
@@ -39,39 +36,6 @@ def measure_median_s(function, count):
         function()
         durations_s.append(time.monotonic() - start_time)
     return statistics.median(durations_s)
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 209: one step updates a whole document")
-def test_update_of_a_huge_document_does_not_time_out(start_small_cluster, sample_passages):
-    passage_count, passage_bytes = 2100, 60_000
-    cluster = start_small_cluster(replicas=3, nodes=3)
-    corpus = " ".join(line["text"] for line in sample_passages).encode("ascii", "ignore").decode()
-    for start in range(0, passage_count, 50):
-        offsets = {index: index * 7919 % (len(corpus) - passage_bytes) for index in range(start, start + 50)}
-        cluster.client.load_passages(
-            [
-                {
-                    "id": f"lease#{index}",
-                    "text": corpus[offset : offset + passage_bytes],
-                    "metadata": {"document": "lease"},
-                }
-                for index, offset in offsets.items()
-            ]
-        )
-    shared_core = max(os.sched_getaffinity(0))
-    for name in cluster.list_names("node"):
-        command = [
-            "taskset",
-            "--all-tasks",
-            "--cpu-list",
-            "--pid",
-            shared_core,
-            cluster.get_process(name)["pid"],
-        ]
-        subprocess.run(map(str, command), check=True, stdout=subprocess.DEVNULL)
-    with contextlib.closing(Client(cluster.urls[0], 120)) as client:
-        update = {"filter": {"document": "lease"}, "set": {"state": "signed"}}
-        assert client.send_request("POST", "/v1/update", update).status < 500
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 212: a split does not throttle a load")

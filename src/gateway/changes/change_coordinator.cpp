@@ -291,8 +291,9 @@ Task<Status> ChangeCoordinator::wait_for_shard(ShardId shard, ChangeAudit& match
   }
   std::string oldest_progress;
   for (TimePoint deadline = Clock::now() + kWriteTimeout; Clock::now() < deadline;) {
+    // A read waits for the step that the shard is applying.
     const auto status = co_await call_any_replica<proto::FilterChangeStatusResponse>(
-        context_, shard, request, Clock::now() + kShardReadTimeout, kShardReadHedgeDelay);
+        context_, shard, request, std::max(deadline, Clock::now() + kShardReadTimeout), kShardReadHedgeDelay);
     if (!status) {
       co_return tl::unexpected(status.error());
     }

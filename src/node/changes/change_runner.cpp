@@ -19,6 +19,8 @@ constexpr size_t kMaxUnthrottledStepCount = 8;
 constexpr milliseconds kIndexWaitInterval{1};
 // The shard's later writes wait while its first step is planned.
 constexpr milliseconds kFirstListingTimeout{50};
+// The gateway repeats a start that it has no reply to, and each one is logged with its first step.
+constexpr size_t kMaxFirstStepDocumentBytes = size_t{2} << 20;
 // One step is replicated and stored while the previous one is indexed.
 constexpr size_t kMaxPendingLargeStepCount = 3;
 // A smaller step that ends its change does not count. Those of a full queue equal one large step.
@@ -54,9 +56,14 @@ Result<proto::FilterChangeStep> plan_first_step(const ReplicaData& data,
     }
     candidates.versions = std::move(matches->versions);
   }
-  return plan_step(**view, *queue, data.store->get_change_cache(), queue->get_changes().size() - 1,
-                   candidates, {})
-      .map([](StepPlan plan) { return std::move(plan.step); });
+  Result<StepPlan> plan =
+      plan_step(**view, *queue, data.store->get_change_cache(), queue->get_changes().size() - 1, candidates,
+                {}, {.max_document_text_bytes = kMaxFirstStepDocumentBytes});
+  DRIFTLESS_RETURN_IF_ERROR(plan);
+  if (plan->step.omits_document()) {
+    return make_error(ErrorCode::kTooLarge, "a document is too large for the first step");
+  }
+  return std::move(plan->step);
 }
 
 }  // namespace

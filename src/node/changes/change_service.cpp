@@ -6,6 +6,7 @@
 
 #include "common/cluster_version.h"
 #include "common/hash.h"
+#include "common/limits.h"
 #include "common/passages/document_id.h"
 #include "common/passages/document_limits.h"
 #include "node/changes/indexed_matches.h"
@@ -25,15 +26,51 @@ using std::chrono::milliseconds;
 // Below the delay after which a gateway asks a second replica.
 constexpr milliseconds kMaxStatusWait{150};
 constexpr milliseconds kStatusCheckInterval{2};
-// One reply checks at most this many matches, and this much of their old and new metadata.
+// One reply checks at most this many matches, and this much of their texts and old and new metadata.
 constexpr size_t kCheckedMatchCount = 32768;
 constexpr size_t kCheckedMetadataBytes = size_t{16} << 20;
+// One log entry has all texts that an update writes again in one document. A document write has half as many.
+constexpr size_t kMaxUpdatedTextBytes = 2 * kMaxDocumentBytes;
+constexpr size_t kTextsPerCheck = 256;
 constexpr size_t kMaxPendingSurveyBytes = size_t{64} << 20;
 constexpr size_t kSurveyOverheadBytes = 4096;
 
-// Fails if the update, applied alone, would refuse the document of passage_id.
-Status check_whole_document(const ShardView& view, ChangeCache& cache,
-                            const proto::FilterChangeDefinition& definition, std::string_view passage_id) {
+// Returns the bytes that it has read. Fails if the texts that verdict rewrites exceed kMaxUpdatedTextBytes.
+Result<size_t> check_updated_texts(const ShardView& view, std::vector<PassageRecord> records,
+                                   const DocumentVerdict& verdict) {
+  std::vector<PassageRecord> rewritten;
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (verdict.passages[index].action == PassageVerdict::Action::kRewrite) {
+      rewritten.push_back(std::move(records[index]));
+    }
+  }
+  std::ranges::sort(rewritten, {}, &PassageRecord::version);
+  size_t text_bytes = 0;
+  for (std::span<const PassageRecord> unread = rewritten;
+       text_bytes <= kMaxUpdatedTextBytes &&
+       text_bytes + unread.size() * kMaxTextBytes > kMaxUpdatedTextBytes;) {
+    const std::span<const PassageRecord> chunk = unread.first(std::min(kTextsPerCheck, unread.size()));
+    unread = unread.subspan(chunk.size());
+    // The update itself waits for the repair of a damaged text.
+    for (const std::string& text : view.read_texts(chunk).value_or(std::vector<std::string>())) {
+      text_bytes += text.size();
+    }
+  }
+  if (text_bytes > kMaxUpdatedTextBytes) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the matches in the document \"{}\" have over {} bytes (32 MiB) of text, which is the limit "
+        "for an update: narrow the filter, or put those passages with their new metadata",
+        get_routing_key(rewritten.front().id), kMaxUpdatedTextBytes);
+  }
+  return text_bytes;
+}
+
+// Returns the bytes of text that it has read. Fails if the update, applied alone, would refuse the document
+// of passage_id, or if that is too large.
+Result<size_t> check_whole_document(const ShardView& view, ChangeCache& cache,
+                                    const proto::FilterChangeDefinition& definition,
+                                    std::string_view passage_id) {
   proto::ShardState state;
   state.set_last_version(view.get_state().last_version());
   Result<ChangeQueue> queue = ChangeQueue::load(view, cache, state);
@@ -41,9 +78,11 @@ Status check_whole_document(const ShardView& view, ChangeCache& cache,
   proto::FilterChangeStart start;
   *start.mutable_definition() = definition;
   DRIFTLESS_RETURN_IF_ERROR(queue->add_change("", start));
-  return view.read_document_records(passage_id).and_then([&](const std::vector<PassageRecord>& records) {
-    return queue->evaluate_document(records).refusal;
-  });
+  Result<std::vector<PassageRecord>> records = view.read_document_records(passage_id);
+  DRIFTLESS_RETURN_IF_ERROR(records);
+  const DocumentVerdict verdict = queue->evaluate_document(*records);
+  DRIFTLESS_RETURN_IF_ERROR(verdict.refusal);
+  return check_updated_texts(view, std::move(*records), verdict);
 }
 
 // Returns how many of the first matches it has checked. Fails with kInvalidArgument if one cannot take its
@@ -74,11 +113,15 @@ Result<size_t> check_new_metadata(const ShardView& view, ChangeCache& cache,
       checked_bytes += record->metadata.size() + updated_bytes;
       checked_metadata = std::move(record->metadata);
     }
-    // A document beyond the limit has a passage of more than this average size.
+    // A document beyond a limit has a passage of more than this average size, or with at least this index.
     const std::optional<PassageLocation> location = parse_passage_id(record->id);
-    if (location && record->id.size() + updated_bytes > kMaxRepeatedBytes / kMaxDocumentPassageCount &&
+    if (location &&
+        (record->id.size() + updated_bytes > kMaxRepeatedBytes / kMaxDocumentPassageCount ||
+         location->index >= kMaxUpdatedTextBytes / kMaxTextBytes) &&
         checked_documents.emplace(location->document_id).second) {
-      DRIFTLESS_RETURN_IF_ERROR(check_whole_document(view, cache, definition, record->id));
+      const Result<size_t> text_bytes = check_whole_document(view, cache, definition, record->id);
+      DRIFTLESS_RETURN_IF_ERROR(text_bytes);
+      checked_bytes += *text_bytes;
     }
   }
   return checked_count;
