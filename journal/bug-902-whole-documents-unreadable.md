@@ -14,11 +14,13 @@ Under 0.2.0, an update by filter was interrupted, and repeated until it succeede
 
 ## Fix
 
-The primary that plans a sweep decides. A document that only changes by filter have listed is whole if its passages have equal metadata and, after a delete, are exactly those that the delete selected.
-Shard 0 adds a hash of that state to its report. No log entry changes its effect, and 0.3.0 ignores the hashes.
+The primary that plans a sweep decides. A document that only changes by filter have listed is whole if a delete has left all or none of its targets, and the targets of an update agree in its fields.
+Shard 0 adds the bounds of the targets and the names of the fields to its report, as hashes. No log entry changes its effect, and 0.3.0 ignores the hashes.
 
-The rule is stricter than that of 0.2.0, which compared only the updated fields and the versions on the old shards. So a listed document whose passages differ in their metadata still gets a 503,
-as does one that an interrupted write has listed. The marks that 0.3.0 has set already stay, because the rows are gone.
+The first fix reported one hash, and required equal metadata in all passages. That refused every listed document whose passages differ in another field.
+
+Two cases have no fix, because their evidence is gone. Release 0.2.0 also compared the versions on the old shards, and so accepted a document whose passages later puts have given different values of an updated field.
+The copies have new versions. And a mark that 0.3.0 has set stays: that migration has deleted the rows, and the mark is the same as that of a failed amendment, which leaves equal metadata too.
 
 ## Cost
 

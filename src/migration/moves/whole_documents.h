@@ -1,8 +1,8 @@
 // Tells which of the documents that release 0.2.0 has listed as unfinished are whole. It blocks on the disk.
 //
 // A change by filter listed each document before it reached it, and left the rows of those that a repetition
-// no longer matched. The rows are on shard 0, and the passages on other shards. So shard 0 reports one more
-// hash for each such row, which describes the document if it is whole. Release 0.3.0 ignores those hashes.
+// no longer matched. The rows are on shard 0, and the passages on other shards. So shard 0 reports each
+// such row as further hashes, which the document's shard tests. Release 0.3.0 ignores those hashes.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

@@ -1,3 +1,4 @@
+#include "common/hash.h"
 #include "migration/moves/protocol.h"
 #include "migration/moves/shard_pages.h"
 #include "migration/moves/stored_state.h"
@@ -208,11 +209,20 @@ TEST_F(EntriesTest, sweep_deletes_what_has_moved_and_lists_each_staying_passage_
 TEST_F(EntriesTest, document_that_a_change_by_filter_has_listed_is_incomplete_only_if_it_is_mixed) {
   proto::legacy::UnfinishedDocumentMarks update;
   update.mutable_update_mark()->add_indexes()->set_last(1);
+  update.mutable_update_mark()->add_field_hashes(hash_bytes(compute_sha256("status")));
+  proto::legacy::UnfinishedDocumentMarks wide_update = update;
+  wide_update.mutable_update_mark()->clear_field_hashes();
+  wide_update.mutable_update_mark()->set_covers_all_fields(true);
+  proto::legacy::UnfinishedDocumentMarks finished_deletion;
+  auto& deleted_range = *finished_deletion.mutable_delete_mark()->add_indexes();
+  deleted_range.set_first(1);
+  deleted_range.set_last(2);
   proto::legacy::UnfinishedDocumentMarks deletion;
   deletion.mutable_delete_mark()->add_indexes()->set_last(1);
   proto::legacy::UnfinishedDocumentMarks write = update;
   write.set_change_id("write");
   const std::string signed_metadata = R"({"status":"signed"})";
+  const std::string paged_metadata = R"({"page":2,"status":"signed"})";
   struct Case {
     std::string id;
     proto::legacy::UnfinishedDocumentMarks marks;
@@ -222,6 +232,12 @@ TEST_F(EntriesTest, document_that_a_change_by_filter_has_listed_is_incomplete_on
   const std::vector<Case> cases{
       {find_own_document("updated"), update, {signed_metadata, signed_metadata}, false},
       {find_own_document("half-updated"), update, {signed_metadata, R"({"status":"draft"})"}, true},
+      {find_own_document("other-field"), update, {signed_metadata, paged_metadata}, false},
+      {find_own_document("all-fields"), wide_update, {signed_metadata, paged_metadata}, true},
+      {find_own_document("other-passage"), update, {signed_metadata, signed_metadata, ""}, false},
+      {find_own_document("deleted"), finished_deletion, {signed_metadata}, false},
+      {find_own_document("partly-deleted"), finished_deletion, {signed_metadata, signed_metadata}, true},
+      {find_own_document("undeleted-part"), deletion, {signed_metadata, paged_metadata, ""}, false},
       {find_own_document("undeleted"), deletion, {signed_metadata, signed_metadata}, false},
       {find_own_document("half-deleted"), deletion, {signed_metadata}, true},
       {find_own_document("written"), write, {signed_metadata, signed_metadata}, true}};
