@@ -30,7 +30,7 @@ def get_read_status(cluster, document_id):
     return cluster.client.send_request("GET", f"/v1/document?id={document_id}").status
 
 
-def test_mark_survives_two_restores_and_ends_with_a_replacement(start_cluster, tmp_path):
+def test_mark_survives_two_restores_and_a_load_and_ends_with_a_replacement(start_cluster, tmp_path):
     source, middle, target = (start_cluster(shards=count) for count in (1, 2, 3))
     write_documents(source, *(make_document(name, make_clauses(3)) for name in ("mixed", "whole")))
     source.run_command("backup", tmp_path / "legacy")
@@ -41,5 +41,10 @@ def test_mark_survives_two_restores_and_ends_with_a_replacement(start_cluster, t
     for cluster in (middle, target):
         assert [get_read_status(cluster, name) for name in ("whole", "absent")] == [200, 404]
         assert get_read_status(cluster, "mixed") in (409, 503) and cluster.client.count_passages() == 5
+    write_documents(target, {"id": "mixed", "delete": True}, {"id": "whole", "delete": True})
+    passage_files = (tmp_path / "current").glob("passages-*.jsonl.gz")
+    load = target.run_command("load", "--date-order", "keep", *passage_files, check=False)
+    assert load.returncode == 1 and '"mixed" as a mixture' in load.stderr
+    assert [get_read_status(target, name) for name in ("whole", "mixed")] == [200, 404]
     write_documents(target, make_document("mixed", make_clauses(2)))
     assert get_read_status(target, "mixed") == 200

@@ -1,8 +1,11 @@
 #include "cli/passages/load_files.h"
 
 #include "access/wall_fields.h"
+#include "cli/backup/manifest.h"
 #include "cli/passages/document_file_loader.h"
+#include "common/backup_headers.h"
 #include "common/json.h"
+#include "common/passages/document_id.h"
 #include "ingest/document_file.h"
 #include "schema/document_source.h"
 #include "schema/line_reader.h"
@@ -136,6 +139,9 @@ class FileLoader {
     const PassageSyntax syntax{.ignored_fields = options_.ignored_fields,
                                .max_text_bytes = options_.has_documents ? kMaxDocumentBytes : kMaxTextBytes,
                                .is_restore = options_.is_restore};
+    // A restore marks these documents instead.
+    const std::set<std::string> incomplete_documents =
+        options_.is_restore ? std::set<std::string>() : read_incomplete_documents(file);
     const auto add_line = [&](const InputLine& line) -> Status {
       report_.count_submission(sender_, line.file_offset);
       const BulkSender::LineLocation location{file, line.number};
@@ -149,6 +155,15 @@ class FileLoader {
       }
       has_valid_line = true;
       const Passage& passage = parsed->passage;
+      if (!incomplete_documents.empty() && parse_passage_id(passage.id) &&
+          incomplete_documents.contains(compute_document_digest(get_routing_key(passage.id)))) {
+        report_.report_rejection(
+            location,
+            fmt::format("the export lists the document \"{}\" as a mixture of two versions: load that "
+                        "document from its source",
+                        get_routing_key(passage.id)));
+        return {};
+      }
       if (options_.ignored_fields.empty()) {
         return sender_.add_line({&passage.id, 1}, line.text, location);
       }
