@@ -14,20 +14,28 @@ Release 0.3.0 derives its request IDs differently, so the retry does not find th
 
 ## Fix
 
-Not fixed. No code was tried. Reading the source of 0.2.0 gave two designs:
+On a migrated cluster, the gateway computes the request ID of 0.2.0 for each keyed write, and asks the shards that would have its record. If one has, the retry gets a 409 and changes nothing.
+A shard applied its batches in order, so the first batch's record is enough, and the batching of 0.2.0 is not needed. Document requests and changes by filter have their records on shard 0.
 
-| Design | Covers | Costs |
-|---|---|---|
-| The batch carries the old request ID, and its shard looks that up too. | Puts, deletes and bulk lines that the migration has not moved | A new field, and a second hash of each keyed line |
-| The gateway reads the old record from the shard of the whole ID. `DocumentStateRequest` can do that, since `RequestOutcome.versions` parses as `LineOutcomes.versions`. | Moved passages too | The same hash, and a read of another shard before each keyed write of any migrated cluster. Nothing tells a gateway when the old records have expired. |
+| Option | Verdict |
+|---|---|
+| The batch carries the old ID, and its shard looks that up too. | Not built. It misses the passages that the migration has moved, and needs cluster version 2, which a migrated cluster does not have yet. |
+| The retry returns the recorded result. | Not built. It needs three more record formats, and an interrupted request could still not be completed. |
+| **The gateway reads the old record, and refuses the retry.** | Chosen. `DocumentStateRequest` returns any request's record, also from a node of 0.3.0. |
 
-Both need the line parser and the batching of 0.2.0, because its IDs hash the parsed lines and its records are by position in a batch. Neither covers document
-requests and changes by filter, whose records have other formats.
+Until the finalization, a keyed write fails if such a shard does not answer within 3 s. Afterwards it goes on, since a write must need only its own shards.
+
+Against the binary of 0.2.0, the retries of 15 requests got the 409, also after a split: puts, deletes, bulk and document requests and changes by filter, with conditions, invalid lines and `Date-Order`.
 
 ## Cost
 
-None.
+A new cluster pays nothing. A migrated one pays on each keyed write, since nothing tells a gateway that the old records have expired. The medians of alternating requests, on a busy machine:
+
+| Keyed request | New cluster | Migrated cluster |
+|---|---|---|
+| A put | 2.2 ms | 2.5 ms |
+| A bulk request of 4,000 lines | 86 ms | 98 ms |
 
 ## Tests
 
-`test_retry_of_a_keyed_write_of_the_release_revives_no_passage` in `tests/compatibility/test_migration.py` is expected to fail.
+`test_retry_of_a_keyed_write_of_the_release_revives_no_passage` in `tests/compatibility/test_migration.py`.

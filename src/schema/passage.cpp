@@ -127,7 +127,10 @@ bool has_passages(const json::object& object, const PassageSyntax& syntax) {
 }
 
 // True for a passage as get, list and search return it. Its other fields describe the stored copy.
-bool is_api_output(const json::object& object) {
+bool is_api_output(const json::object& object, const PassageSyntax& syntax) {
+  if (syntax.is_for_request_id && (object.contains("highlights") || object.contains("group_index"))) {
+    return false;
+  }
   const json::value* version = object.if_contains("version");
   if (version == nullptr || !(version->is_int64() || version->is_null()) || !object.contains("id") ||
       !object.contains("text") || !object.contains("metadata")) {
@@ -306,14 +309,15 @@ Result<PassageLine> parse_passage_line(std::string_view line, const PassageSynta
         names_cause ? "" : "; expected JSON Lines: one object on each line, ended by LF or CRLF");
   }
   json::object& object = value->get_object();
-  const bool is_reply = is_api_output(object);
+  const bool is_reply = is_api_output(object, syntax);
   for (const std::string& field : syntax.ignored_fields) {
     object.erase(field);
   }
   Result<PassageLine> parsed = extract_ids(object, syntax);
   DRIFTLESS_RETURN_IF_ERROR(parsed);
-  if (const json::value* amendment =
-          parsed->listed_ids.empty() ? nullptr : object.if_contains(kAmendmentField);
+  if (const json::value* amendment = parsed->listed_ids.empty() || syntax.is_for_request_id
+                                         ? nullptr
+                                         : object.if_contains(kAmendmentField);
       amendment != nullptr && is_json_object(*amendment)) {
     parsed->amendment = format_json(*amendment);
     object.erase(kAmendmentField);
@@ -351,7 +355,7 @@ Result<Passage> parse_passage_body(std::string_view id, std::string_view body, c
     return make_error(ErrorCode::kInvalidArgument, "id is {} in the body, but \"{}\" in the path",
                       abbreviate_json(object.at(get_id_field(object))), id);
   }
-  return extract_passage(std::string(id), object, syntax, is_api_output(object));
+  return extract_passage(std::string(id), object, syntax, is_api_output(object, syntax));
 }
 
 Result<std::string> serialize_metadata(const json::value& metadata, const DateOrderRules& date_order) {

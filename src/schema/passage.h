@@ -41,6 +41,8 @@ struct PassageSyntax {
   DateOrderRules date_order;
   bool allows_id_list = false;
   bool is_restore = false;  // Stored metadata is exempt from check_metadata_expansion().
+  // Knows only the members that release 0.3.0 did, so that the result gives the same request IDs.
+  bool is_for_request_id = false;
 };
 
 // Checks that id is valid UTF-8 of 1 to kMaxIdBytes bytes.

@@ -125,15 +125,13 @@ def test_migrated_documents_accept_changes(release, stopped_cluster):
     assert admin.get_passage("contract-1#0") is None and admin.get_passage("contract-1#131072")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 111: the request IDs of 0.2.0 are not recognized"
-)
 def test_retry_of_a_keyed_write_of_the_release_revives_no_passage(release, stopped_cluster):
     stopped_cluster.start_all()
     admin = connect(stopped_cluster, release.secrets["admin"])
     admin.load_passages([{"id": line["id"], "delete": True} for line in KEYED_LINES])
-    admin.send_bulk(KEYED_LINES, {"Idempotency-Key": "first"})
+    assert "release 0.2.0" in admin.send_bulk(KEYED_LINES, {"Idempotency-Key": "first"}).expect_error(409)
     assert not any(admin.get_passage(line["id"]) for line in KEYED_LINES)
+    assert admin.send_bulk(KEYED_LINES, {"Idempotency-Key": "second"}).expect_json()["errors"] == []
 
 
 def test_restarted_processes_migrate_and_refuse_writes_until_the_end(

@@ -9,6 +9,7 @@
 #include "gateway/write/bulk_plan.h"
 #include "gateway/write/bulk_write.h"
 #include "gateway/write/line_error_audit.h"
+#include "gateway/write/request_records.h"
 
 namespace driftless {
 namespace {
@@ -74,6 +75,9 @@ Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request
   Result<BulkPlan> plan = co_await run_work(&context.workers, [&] { return plan_request(context, request); });
   if (!plan) {
     co_return make_error_response(plan.error());
+  }
+  if (const Status status = co_await refuse_legacy_retry(context, request, LegacyRoute::kBulk); !status) {
+    co_return make_error_response(status.error());
   }
   std::string().swap(request.http.body);
   const Result<std::vector<uint64_t>> restricted_lines =

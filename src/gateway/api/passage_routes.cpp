@@ -1,5 +1,6 @@
 #include <iterator>
 
+#include "common/cluster_version.h"
 #include "common/exception_report.h"
 #include "common/json.h"
 #include "gateway/api/entity_tags.h"
@@ -8,6 +9,7 @@
 #include "gateway/api/search_json.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/write/request_identity.h"
+#include "gateway/write/request_records.h"
 #include "gateway/write/shard_write.h"
 #include "replication/write_condition.h"
 
@@ -49,7 +51,20 @@ struct PassageWrite {
   proto::WriteBatch batch;
   std::string content_tag;  // Of the request's passage, which the batch lacks if it only records an outcome.
   bool needs_stored_tag = false;
+  // If not empty, an attempt under another cluster version has had this request ID.
+  std::string alternative_request_id;
 };
+
+std::string compute_write_id(const ApiRequest& request, const WriteOrigin& origin,
+                             const proto::WriteCondition& condition) {
+  const std::string& id = request.path_parameter;
+  RequestIdentity identity(
+      origin, fmt::format("{} {} {}{}", request.http.method, id.size(), id, condition.SerializeAsString()));
+  if (request.http.method != "DELETE") {
+    identity.add_line(request.http.body, {}, id);
+  }
+  return identity.compute_request_id(/*part_index=*/0);
+}
 
 Result<PassageWrite> build_write(const ApiRequest& request) {
   const Result<WriteOrigin> origin = parse_write_origin(request);
@@ -64,22 +79,24 @@ Result<PassageWrite> build_write(const ApiRequest& request) {
   // The tags that match for the caller depend on its walls, which may change before a retry.
   const Result<proto::WriteCondition> sent_condition = parse_write_condition(request.http, Caller());
   DRIFTLESS_RETURN_IF_ERROR(sent_condition);
-  const std::string& id = request.path_parameter;
-  RequestIdentity identity(*origin, fmt::format("{} {} {}{}", request.http.method, id.size(), id,
-                                                sent_condition->SerializeAsString()));
-  if (!line->is_delete) {
-    identity.add_line(request.http.body, {}, id);
-  }
   PassageWrite write{.content_tag = compute_content_tag(line->passage.text, line->passage.metadata),
                      .needs_stored_tag = !origin->idempotency_key.empty() &&
                                          !line->passage.metadata.empty() &&
                                          !request.caller.may_see_versions()};
+  std::string request_id = compute_write_id(request, *origin, *sent_condition);
+  // Cluster version 1 hashes only the tags that match for the caller, as release 0.3.0 does.
+  if (!origin->idempotency_key.empty() && condition->ByteSizeLong() != sent_condition->ByteSizeLong()) {
+    write.alternative_request_id = compute_write_id(request, *origin, *condition);
+    if (!has_cluster_version(ClusterVersion::kRelease040)) {
+      request_id.swap(write.alternative_request_id);
+    }
+  }
   proto::Mutation& mutation = add_mutation(write.batch, std::move(*line));
   mutation.set_is_metadata_hidden(*is_hidden);
   if (condition->ByteSizeLong() != 0) {
     *mutation.mutable_condition() = *condition;
   }
-  complete_batch(write.batch, identity.compute_request_id(/*part_index=*/0), *origin);
+  complete_batch(write.batch, std::move(request_id), *origin);
   return write;
 }
 
@@ -122,6 +139,24 @@ void send_write(const GatewayContext& context, ShardId shard, PassageWrite write
   write_to_shard(context, shard, std::move(batch), connection, OverloadPolicy::kRefuse, std::move(on_reply));
 }
 
+Task<> send_write_after_lookup(const GatewayContext& context, ShardId shard, PassageWrite write,
+                               ApiRequest request, HttpResponder respond) {
+  Status status = co_await refuse_legacy_retry(context, request, LegacyRoute::kPassage);
+  if (status && !write.alternative_request_id.empty()) {
+    const Result<bool> has_record = co_await has_request_record(context, shard, write.alternative_request_id);
+    status = has_record.map([&](bool is_recorded) {
+      if (is_recorded) {
+        write.batch.set_request_id(write.alternative_request_id);
+      }
+    });
+  }
+  if (status) {
+    send_write(context, shard, std::move(write), std::move(request), std::move(respond));
+  } else {
+    respond(make_error_response(status.error()));
+  }
+}
+
 void write_passage(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
   Result<PassageWrite> write = build_write(request);
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
@@ -130,7 +165,12 @@ void write_passage(const GatewayContext& context, ApiRequest request, HttpRespon
     return;
   }
   const ShardId shard = (*topology)->find_shard(request.path_parameter);
-  send_write(context, shard, std::move(*write), std::move(request), std::move(respond));
+  if (write->alternative_request_id.empty() && !may_retry_legacy_request(context, request)) {
+    send_write(context, shard, std::move(*write), std::move(request), std::move(respond));
+  } else {
+    spawn_task(context.cluster_loop, send_write_after_lookup(context, shard, std::move(*write),
+                                                             std::move(request), std::move(respond)));
+  }
 }
 
 void handle_write(const GatewayContext& context, ApiRequest request, HttpResponder respond) {

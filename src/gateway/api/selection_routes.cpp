@@ -9,6 +9,7 @@
 #include "gateway/api/routes.h"
 #include "gateway/api/selection_request.h"
 #include "gateway/selection/passage_listing.h"
+#include "gateway/write/request_records.h"
 #include "words/text/characters.h"
 #include "words/text/highlighter.h"
 #include "words/text_conditions.h"
@@ -57,6 +58,16 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
       });
 }
 
+template <JsonRouteHandler ServeChange>
+Task<Result<std::string>> serve_unless_legacy_retry(const GatewayContext& context,
+                                                    const ApiRequest& request) {
+  const Status status = co_await refuse_legacy_retry(context, request, LegacyRoute::kFilterChange);
+  if (!status) {
+    co_return tl::unexpected(status.error());
+  }
+  co_return co_await ServeChange(context, request);
+}
+
 }  // namespace
 
 void add_selection_routes(Router& router, const GatewayContext& context) {
@@ -65,10 +76,10 @@ void add_selection_routes(Router& router, const GatewayContext& context) {
   add_json_route(router, context, {"POST", "/v1/list", Role::kRead}, serve_list);
   add_json_route(router, context,
                  {.method = "POST", .path = "/v1/delete", .role = Role::kWrite, .is_cancellable = true},
-                 serve_delete);
+                 serve_unless_legacy_retry<serve_delete>);
   add_json_route(router, context,
                  {.method = "POST", .path = "/v1/update", .role = Role::kWrite, .is_cancellable = true},
-                 serve_update);
+                 serve_unless_legacy_retry<serve_update>);
 }
 
 }  // namespace driftless

@@ -10,6 +10,7 @@
 #include "gateway/selection/change_audit.h"
 #include "gateway/write/bulk_write.h"
 #include "gateway/write/line_error_audit.h"
+#include "gateway/write/request_records.h"
 #include "gateway/write/shard_write.h"
 #include "proto/schema.pb.h"
 #include "replication/batch_passages.h"
@@ -204,6 +205,10 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
                         [&] { return plan_documents(body, *origin); });
   if (!groups) {
     co_return tl::unexpected(groups.error());
+  }
+  if (const Status status = co_await refuse_legacy_retry(context, request, LegacyRoute::kDocuments);
+      !status) {
+    co_return tl::unexpected(status.error());
   }
   // Shards check the stored metadata against their own schema, so only the line of a file needs a current
   // one.

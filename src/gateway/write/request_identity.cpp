@@ -20,6 +20,7 @@ void RequestIdentity::add_line(std::string_view text, const PassageSyntax& synta
   const auto parse_values = [&](const DateOrderRules& date_order) {
     PassageSyntax ordered_syntax = syntax;
     ordered_syntax.date_order = date_order;
+    ordered_syntax.is_for_request_id = true;
     return (id.empty() ? parse_passage_line(text, ordered_syntax).map([](PassageLine line) {
              return std::move(line.passage);
            })
