@@ -4,6 +4,15 @@ PASSAGE_COUNT = 540
 PASSAGE_BYTES = 64_000
 
 
+def test_survey_reads_the_texts_of_a_long_document_once(start_cluster):
+    """They fill one reply. If each further reply read them too, it would advance by one passage."""
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, controllers=1)
+    passages = [{"id": f"lease#{index}", "text": "rent".ljust(3000, ".")} for index in range(7000)]
+    cluster.client.load_passages(passages)
+    update = {"filter": {"document": "lease"}, "set": {"state": "signed"}}
+    assert cluster.client.send_request("POST", "/v1/update", update).expect_json() == {"updated_count": 7000}
+
+
 def test_update_of_too_much_text_in_one_document_is_refused_before_it_starts(start_cluster):
     cluster = start_cluster(shards=2, replicas=1, nodes=1, gateways=1, controllers=1)
     client = cluster.client

@@ -35,14 +35,26 @@ constexpr size_t kTextsPerCheck = 256;
 constexpr size_t kMaxPendingSurveyBytes = size_t{64} << 20;
 constexpr size_t kSurveyOverheadBytes = 4096;
 
+// True for at least one of any passages of a document whose texts exceed kMaxUpdatedTextBytes.
+bool needs_text_check(std::string_view passage_id) {
+  return parse_passage_id(passage_id).value_or(PassageLocation()).index >=
+         kMaxUpdatedTextBytes / kMaxTextBytes;
+}
+
 // Returns the bytes that it has read. Fails if the texts that verdict rewrites exceed kMaxUpdatedTextBytes.
+// Earlier replies have checked the matches below first_version.
 Result<size_t> check_updated_texts(const ShardView& view, std::vector<PassageRecord> records,
-                                   const DocumentVerdict& verdict) {
+                                   const DocumentVerdict& verdict, Version first_version) {
   std::vector<PassageRecord> rewritten;
   for (size_t index = 0; index < records.size(); ++index) {
     if (verdict.passages[index].action == PassageVerdict::Action::kRewrite) {
       rewritten.push_back(std::move(records[index]));
     }
+  }
+  if (std::ranges::any_of(rewritten, [&](const PassageRecord& record) {
+        return record.version < first_version && needs_text_check(record.id);
+      })) {
+    return 0;
   }
   std::ranges::sort(rewritten, {}, &PassageRecord::version);
   size_t text_bytes = 0;
@@ -70,7 +82,7 @@ Result<size_t> check_updated_texts(const ShardView& view, std::vector<PassageRec
 // of passage_id, or if that is too large.
 Result<size_t> check_whole_document(const ShardView& view, ChangeCache& cache,
                                     const proto::FilterChangeDefinition& definition,
-                                    std::string_view passage_id) {
+                                    std::string_view passage_id, Version first_version) {
   proto::ShardState state;
   state.set_last_version(view.get_state().last_version());
   Result<ChangeQueue> queue = ChangeQueue::load(view, cache, state);
@@ -82,7 +94,7 @@ Result<size_t> check_whole_document(const ShardView& view, ChangeCache& cache,
   DRIFTLESS_RETURN_IF_ERROR(records);
   const DocumentVerdict verdict = queue->evaluate_document(*records);
   DRIFTLESS_RETURN_IF_ERROR(verdict.refusal);
-  return check_updated_texts(view, std::move(*records), verdict);
+  return check_updated_texts(view, std::move(*records), verdict, first_version);
 }
 
 // Returns how many of the first matches it has checked. Fails with kInvalidArgument if one cannot take its
@@ -113,13 +125,14 @@ Result<size_t> check_new_metadata(const ShardView& view, ChangeCache& cache,
       checked_bytes += record->metadata.size() + updated_bytes;
       checked_metadata = std::move(record->metadata);
     }
-    // A document beyond a limit has a passage of more than this average size, or with at least this index.
+    // A document beyond the limit on metadata has a passage of more than this average size.
     const std::optional<PassageLocation> location = parse_passage_id(record->id);
     if (location &&
         (record->id.size() + updated_bytes > kMaxRepeatedBytes / kMaxDocumentPassageCount ||
-         location->index >= kMaxUpdatedTextBytes / kMaxTextBytes) &&
+         needs_text_check(record->id)) &&
         checked_documents.emplace(location->document_id).second) {
-      const Result<size_t> text_bytes = check_whole_document(view, cache, definition, record->id);
+      const Result<size_t> text_bytes =
+          check_whole_document(view, cache, definition, record->id, versions.front());
       DRIFTLESS_RETURN_IF_ERROR(text_bytes);
       checked_bytes += *text_bytes;
     }
