@@ -23,7 +23,8 @@ void print_documents(const std::string& path) {
         format_json({{"path", path},
                      {"attachment", document.attachment_name},
                      {"elapsed_ms", elapsed.count()},
-                     {"warnings", boost::json::value_from((contents ? *contents : failure).warnings)}});
+                     {"warnings", boost::json::value_from((contents ? *contents : failure).warnings)},
+                     {"errors", boost::json::value_from((contents ? *contents : failure).errors)}});
     line.back() = ',';
     if (document.passages) {
       append_passages_member(line, *document.passages);

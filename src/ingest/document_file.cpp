@@ -37,17 +37,6 @@ std::optional<FileType> find_file_type(const fs::path& path) {
   return text_extension == ".txt" || text_extension == ".md" ? std::optional(FileType::kText) : std::nullopt;
 }
 
-Result<FileText> read_text_bytes(std::string_view bytes) {
-  if (bytes.size() > kMaxDocumentBytes) {
-    return make_error(ErrorCode::kTooLarge, "the text exceeds the limit of {} bytes ({} MiB)",
-                      kMaxDocumentBytes, kMaxDocumentBytes >> 20);
-  }
-  if (!is_valid_utf8(bytes) || bytes.find('\0') != std::string_view::npos) {
-    return make_error(ErrorCode::kInvalidArgument, "the text is not valid UTF-8");
-  }
-  return FileText{read_plain_text(bytes)};
-}
-
 // Collects the documents of one file.
 class ContentReader {
  public:
@@ -72,7 +61,8 @@ class ContentReader {
     Result<std::vector<std::string>> passages =
         text.map([](const FileText& file) { return split_structured_text(file.document); });
     if (passages && passages->empty()) {
-      passages = make_error(ErrorCode::kInvalidArgument, "the file has no text");
+      passages = make_error(ErrorCode::kInvalidArgument, "the file has no text{}",
+                            text->errors.empty() ? "" : ": " + text->errors.front());
     }
     if (!passages) {
       passages.error().message = format_message(attachment_name, passages.error().message);
@@ -80,6 +70,9 @@ class ContentReader {
       std::ranges::for_each(*passages, [&](const std::string& passage) { text_bytes_ += passage.size(); });
       for (const std::string& warning : text->warnings) {
         contents_.warnings.push_back(format_message(attachment_name, warning));
+      }
+      for (const std::string& error : text->errors) {
+        contents_.errors.push_back(format_message(attachment_name, "its text is incomplete: " + error));
       }
     }
     contents_.documents.push_back({attachment_name, std::move(passages),

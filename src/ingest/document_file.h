@@ -32,8 +32,10 @@ using AttachmentHashes = std::map<std::string, std::string>;
 
 struct FileContents {
   std::vector<FileDocument> documents;  // The file itself, and then its attachments.
-  // What was left out, such as a scanned page or an attached spreadsheet. Each names the file.
+  // What was left out, such as an attached spreadsheet. Each names the file.
   std::vector<std::string> warnings;
+  // The same for what a document shows and its passages lack, such as a scanned page.
+  std::vector<std::string> errors;
   AttachmentHashes attachment_hashes;
 };
 

@@ -10,7 +10,9 @@ namespace driftless {
 
 struct FileText {
   StructuredText document;
-  std::vector<std::string> warnings;  // What was left out. Like a reader's errors, they do not name the file.
+  // Both say what was left out, and do not name the file. An error is about content that the file shows.
+  std::vector<std::string> warnings;
+  std::vector<std::string> errors;
 };
 
 }  // namespace driftless

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/json.h"
+#include "common/limits.h"
 #include "common/passages/stored_text.h"
 #include "common/text.h"
 
@@ -60,6 +61,17 @@ StructuredText read_plain_text(std::string_view text) {
   result.page_starts = find_page_starts(result.text);
   result.table_rows = find_table_rows(result.text);
   return result;
+}
+
+Result<FileText> read_text_bytes(std::string_view bytes) {
+  if (bytes.size() > kMaxDocumentBytes) {
+    return make_error(ErrorCode::kTooLarge, "the text exceeds the limit of {} bytes ({} MiB)",
+                      kMaxDocumentBytes, kMaxDocumentBytes >> 20);
+  }
+  if (!is_valid_utf8(bytes) || bytes.find('\0') != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "the text is not valid UTF-8");
+  }
+  return FileText{read_plain_text(bytes)};
 }
 
 }  // namespace driftless

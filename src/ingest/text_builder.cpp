@@ -253,6 +253,47 @@ void TextBuilder::add_margin(std::string text) {
   }
 }
 
+void TextBuilder::add_alternative_text(std::string_view text) {
+  TextBuilder builder;
+  builder.append_text(text);
+  const size_t margin_count = result_.margins.size();
+  add_margin(std::move(builder).flatten_text());
+  if (result_.margins.size() != margin_count) {
+    record_added_text(result_.margins.back().text);
+  }
+}
+
+void TextBuilder::append_document(const StructuredText& document) {
+  if (is_too_large()) {
+    return;
+  }
+  start_paragraph();
+  if (!document.text.empty()) {
+    apply_pending_events(document.text);
+  }
+  const uint32_t begin = get_offset();
+  result_.text += document.text;
+  record_added_text(document.text);
+  for (const auto& [offset, style] : document.styled_paragraphs) {
+    result_.styled_paragraphs.push_back({begin + offset, style});
+  }
+  if (row_depth_ == 0) {
+    for (const StructuredText::TableRow& row : document.table_rows) {
+      result_.table_rows.push_back({begin + row.begin, begin + row.end});
+    }
+  }
+  for (const auto& [offset, text] : document.notes) {
+    note_bytes_ += text.size();
+    result_.notes.push_back({begin + offset, text});
+    record_added_text(text);
+  }
+  for (const StructuredText::Note& margin : document.margins) {
+    record_added_text(margin_texts_.contains(margin.text) ? "" : margin.text);
+    add_margin(margin.text);
+  }
+  start_paragraph();
+}
+
 void TextBuilder::add_omitted_text(std::string_view text) {
   if (result_.omitted_text.size() < kMaxDocumentBytes) {
     result_.omitted_text += text;
@@ -272,6 +313,9 @@ bool TextBuilder::is_too_large() const {
 Result<StructuredText> TextBuilder::finish_text() && {
   end_struck_text();
   end_note_mark("");
+  for (const std::string& sentence : typed_notes_.list_sentences_without_marks(result_.text)) {
+    add_alternative_text(sentence);
+  }
   for (const std::string& mark : typed_notes_.remove_marks(result_)) {
     add_note_mark(mark);
   }
@@ -287,6 +331,7 @@ std::string TextBuilder::flatten_text() && {
   end_struck_text();
   end_note_mark("");
   add_note(std::exchange(note_marks_, {}));
+  std::ranges::move(result_.margins, std::back_inserter(result_.notes));
   for (const StructuredText::Note& note : result_.notes) {
     append_barrier();
     result_.text += (result_.text.empty() ? "" : "\n\n") + note.text;

@@ -47,15 +47,22 @@ class TextBuilder {
   // text is the text of another builder. A margin that equals an earlier one is ignored.
   void add_note(std::string text);
   void add_margin(std::string text);
+  // Stores another reading of an ambiguous line or sentence as a margin, so that phrases match both.
+  void add_alternative_text(std::string_view text);
+  // Appends the text of another file as paragraphs, with its notes and margins, and without its pages.
+  void append_document(const StructuredText& document);
   // Both only record text. See StructuredText.
   void add_omitted_text(std::string_view text);
   void record_added_text(std::string_view text);
+
+  // The text so far, without notes and margins. Any other call invalidates it.
+  std::string_view get_text() const { return result_.text; }
 
   // True once the texts exceed kMaxDocumentBytes. Further text is ignored, so a reader may stop.
   bool is_too_large() const;
   // Fails if is_too_large(). The text is empty if there was only white space.
   [[nodiscard]] Result<StructuredText> finish_text() &&;
-  // Returns the text and its notes as one text, without structure.
+  // Returns the text, its notes and its margins as one text, without structure.
   std::string flatten_text() &&;
 
  private:

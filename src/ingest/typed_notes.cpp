@@ -6,6 +6,7 @@
 
 #include "common/text.h"
 #include "ingest/splitting/punctuation.h"
+#include "ingest/text_builder.h"
 
 namespace driftless {
 namespace {
@@ -16,6 +17,38 @@ std::vector<std::string> list_mark_numbers(std::string_view mark) {
 
 bool ends_numerator(std::string_view text, uint32_t offset) {
   return starts_with_any(text.substr(offset), {"/", "⁄", " /", " ⁄"});
+}
+
+// Returns the offset of the last line that starts with each number or sign, as in "4. Or later".
+absl::flat_hash_map<std::string, size_t> index_line_labels(std::string_view text) {
+  constexpr size_t kMaxLabelBytes = 12;
+  absl::flat_hash_map<std::string, size_t> offsets;
+  for (size_t offset = text.find('\n'); offset != std::string_view::npos;
+       offset = text.find('\n', offset + 1)) {
+    std::string_view label = text.substr(offset + 1, kMaxLabelBytes);
+    label = label.substr(0, label.find_first_of(" \t\n"));
+    label.remove_prefix(std::min(label.find_first_not_of("(["), label.size()));
+    label = label.substr(0, label.find_last_not_of(".:)]") + 1);
+    if (is_note_mark(label)) {
+      offsets[std::string(label)] = offset;
+    }
+  }
+  return offsets;
+}
+
+// Whether a sentence, a cell or a paragraph ends before offset.
+bool follows_sentence(std::string_view text, size_t offset) {
+  constexpr size_t kContextBytes = 32;
+  if (offset == 0 || offset == text.size() || text[offset] == '\t' ||
+      text.substr(offset).starts_with("\n\n")) {
+    return true;
+  }
+  size_t begin = offset - std::min(offset, kContextBytes);
+  while (begin != 0 && (text[begin] & 0xC0) == 0x80) {
+    --begin;
+  }
+  return (text[offset] == ' ' || text[offset] == '\n' || text.substr(0, offset).ends_with("。")) &&
+         classify_ending(text.substr(begin, offset - begin)) == Ending::kSentence;
 }
 
 }  // namespace
@@ -45,6 +78,44 @@ bool TypedNotes::has_note(const AmbiguousMark& mark, std::string_view text) cons
            return use.mark_count == 1 && use.label_count == 1 && use.label_end_offset > mark.end_offset &&
                   !ends_numerator(text, use.label_end_offset);
          });
+}
+
+std::vector<std::string> TypedNotes::list_sentences_without_marks(std::string_view text) const {
+  if (ambiguous_marks_.empty()) {
+    return {};
+  }
+  const absl::flat_hash_map<std::string, size_t> label_offsets = index_line_labels(text);
+  const auto may_have_note = [&](const AmbiguousMark& mark) {
+    return !ends_numerator(text, mark.end_offset) &&
+           std::ranges::all_of(list_mark_numbers(mark.text), [&](const std::string& number) {
+             const auto label = label_offsets.find(number);
+             return label != label_offsets.end() && label->second >= mark.end_offset;
+           });
+  };
+  std::vector<std::string> sentences;
+  size_t end = 0;
+  for (auto mark = ambiguous_marks_.begin(); mark != ambiguous_marks_.end();) {
+    size_t begin = mark->begin_offset;
+    for (begin -= begin > end ? 1 : 0; begin > end && !follows_sentence(text, begin);) {
+      --begin;
+    }
+    for (end = mark->end_offset; !follows_sentence(text, end);) {
+      ++end;
+    }
+    std::string sentence;
+    bool is_undecided = false;
+    for (; mark != ambiguous_marks_.end() && mark->end_offset <= end; ++mark) {
+      if (may_have_note(*mark)) {
+        sentence += text.substr(begin, mark->begin_offset - begin);
+        begin = mark->end_offset;
+        is_undecided |= !has_note(*mark, text);
+      }
+    }
+    if (is_undecided) {
+      sentences.push_back(std::move(sentence.append(text.substr(begin, end - begin))));
+    }
+  }
+  return sentences;
 }
 
 std::vector<std::string> TypedNotes::remove_marks(StructuredText& document) const {

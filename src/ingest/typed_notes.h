@@ -21,6 +21,10 @@ class TypedNotes {
   // For a raised number that starts a line.
   void add_label(std::string_view mark, uint32_t end_offset);
 
+  // Any other ambiguous mark than those below may still refer to a later line that starts with its number.
+  // Returns each sentence of text that has such a mark, without any of them and without the marks below.
+  std::vector<std::string> list_sentences_without_marks(std::string_view text) const;
+
   // Removes from document each ambiguous mark whose number exactly one later note has, and no other mark.
   // Returns those marks.
   std::vector<std::string> remove_marks(StructuredText& document) const;

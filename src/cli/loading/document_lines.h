@@ -26,7 +26,8 @@ struct FileLines {
   // The attachments that the file no longer has. Delete them after its lines.
   std::vector<const ListedDocument*> obsolete_documents;
   uint64_t unchanged_count = 0;
-  std::vector<std::string> errors;  // One for each attachment that cannot be read, or is refused.
+  // One for each attachment that cannot be read, or is refused, and for each unread part of a document.
+  std::vector<std::string> errors;
   std::vector<std::string> warnings;
   bool is_complete = true;  // If false, a predecessor under another ID must stay.
 };
