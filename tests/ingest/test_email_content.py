@@ -194,3 +194,53 @@ def test_raised_number_leaves_its_sentence_only_as_the_mark_of_a_note(load_part,
     text, _ = load_part(make_part(HTML, f"<p>{sentence}</p>{notes}".encode()))
     assert text.startswith(expected)
     assert sorted(filter(str.isdigit, text)) == sorted(filter(str.isdigit, sentence + notes))
+
+
+@pytest.mark.parametrize(
+    "note", ["4. Or later.", "[4] Or later.", "<sup>4</sup> Or later than x<sup>4</sup>."]
+)
+def test_raised_number_that_may_mark_a_note_matches_in_both_readings(load_part, read_document, path, note):
+    body = f"<p>It is fixed. It ends on day 30<sup>4</sup> at the latest. It is final.</p><p>{note}</p>"
+    text, _ = load_part(make_part(HTML, body.encode()))
+    assert read_document(path).list_missed(["day 30 at the latest", "day 30 4 at the latest"]) == []
+    assert text.count("It is f") == 2
+
+
+def test_exponent_without_a_note_has_one_reading(load_part):
+    body = b"<p>4. Limits</p><p>It has 30<sup>4</sup> cells.</p><p>5. Term</p>"
+    assert "30 cells" not in load_part(make_part(HTML, body))[0]
+
+
+def test_paragraph_that_only_the_html_alternative_has_is_stored(load_part):
+    plain = make_part("text/plain", b"DEAR SIR,\n\nThe tenant *may* sublet\nthe shop.\n\nIt is not final.")
+    html = b"<p>Dear Sir</p><p>The tenant may sublet the shop.</p><p>The tenant may not sublet.</p>"
+    text, _ = load_part(make_multipart("alternative", plain, make_part(HTML, html)))
+    assert text.endswith("It is not final.\n\nThe tenant may not sublet.") and text.count("shop") == 1
+
+
+def test_unreadable_alternative_is_named_and_the_body_is_stored(load_part):
+    text, diagnostics = load_part(make_multipart("alternative", BODY, make_part(HTML, b"caf\xe9")))
+    assert text == "We accept." and "an alternative of the body is not read" in diagnostics
+
+
+@pytest.mark.parametrize(
+    ("css", "attribute", "expected"),
+    [
+        ("", 'style="DISPLAY: block"', "200 Agents"),
+        (
+            "<!-- /* a { */ p, div.sum span.label { color: red; display: block } -->",
+            'class="x label"',
+            "200 Agents",
+        ),
+        (".sum > * { display: flex }", "", "200 Agents"),
+        (".other span { display: block } @media print { span { display: block } }", "", "200Agents"),
+    ],
+)
+def test_element_that_css_shows_as_a_block_joins_no_words(load_part, css, attribute, expected):
+    html = f'<style>{css}</style><div class="sum"><b>200</b><span {attribute}>Agents</span></div>'
+    assert load_part(make_part(HTML, html.encode()))[0] == expected
+
+
+def test_lines_that_end_with_a_carriage_return_are_named(load_refused_file, path):
+    path.write_bytes(b"Subject: Offer\rTo: a@example.com\r\rWe accept.\r")
+    assert "end with CR alone" in load_refused_file(path)

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <mutex>
 
 #include "common/text.h"
 #include "ingest/splitting/punctuation.h"
@@ -135,7 +136,13 @@ std::string transcode_word(const EncodedWord& word) {
 
 }  // namespace
 
+void initialize_gmime() {
+  static std::once_flag initialization;
+  std::call_once(initialization, g_mime_init);
+}
+
 std::optional<std::string> convert_charset(std::string bytes, const char* label) {
+  initialize_gmime();
   const std::string name = get_extended_charset(label);
   if (name == "us-ascii" || name.find("unknown") != std::string::npos) {
     return bytes;

@@ -7,6 +7,9 @@
 
 namespace driftless {
 
+// Call it before any function of GMime. May be called repeatedly, and from several threads.
+void initialize_gmime();
+
 // Returns UTF-8, or nothing if bytes are not in the charset. Returns bytes if label names no charset of its
 // own.
 std::optional<std::string> convert_charset(std::string bytes, const char* label);

@@ -7,11 +7,12 @@
 
 #include <algorithm>
 #include <memory>
-#include <mutex>
 #include <optional>
 
 #include "common/json.h"
+#include "common/limits.h"
 #include "common/text.h"
+#include "ingest/email/alternative_bodies.h"
 #include "ingest/email/charsets.h"
 #include "ingest/email/html_text.h"
 #include "ingest/file_limits.h"
@@ -120,7 +121,26 @@ std::string_view get_extension(GMimeObject* object) {
 
 class MessageReader {
  public:
-  Result<Email> read_message(GMimeMessage* message) && {
+  Result<Email> read_message(GMimeMessage* message, MimeFormat format) && {
+    if (format == MimeFormat::kEmail) {
+      read_header_fields(message);
+    }
+    if (GMimeObject* body = g_mime_message_get_mime_part(message)) {
+      DRIFTLESS_RETURN_IF_ERROR(read_object(body, 0, /*is_preferred=*/true));
+      DRIFTLESS_RETURN_IF_ERROR(add_following_messages(body));
+    }
+    for (const std::string_view paragraph :
+         list_missing_paragraphs(builder_.get_text(), alternative_texts_)) {
+      builder_.add_note(std::string(paragraph));
+      builder_.record_added_text(paragraph);
+    }
+    Result<StructuredText> document = std::move(builder_).finish_text();
+    DRIFTLESS_RETURN_IF_ERROR(document);
+    return Email{{std::move(*document), std::move(warnings_)}, std::move(attachments_)};
+  }
+
+ private:
+  void read_header_fields(GMimeMessage* message) {
     GMimeHeaderList* headers = g_mime_object_get_header_list(GMIME_OBJECT(message));
     for (const char* name : {"Subject", "From", "To", "Cc", "Bcc", "Date"}) {
       for (int index = 0; index < g_mime_header_list_get_count(headers); ++index) {
@@ -135,18 +155,10 @@ class MessageReader {
       }
     }
     builder_.add_barrier();
-    if (GMimeObject* body = g_mime_message_get_mime_part(message)) {
-      DRIFTLESS_RETURN_IF_ERROR(read_object(body, 0, /*reads_text=*/true));
-      DRIFTLESS_RETURN_IF_ERROR(add_following_messages(body));
-    }
-    Result<StructuredText> document = std::move(builder_).finish_text();
-    DRIFTLESS_RETURN_IF_ERROR(document);
-    return Email{{std::move(*document), std::move(warnings_)}, std::move(attachments_)};
   }
 
- private:
-  // The alternatives that are not read may still hold attachments.
-  Status read_object(GMimeObject* object, size_t depth, bool reads_text) {
+  // is_preferred is false within an alternative if an earlier one has text.
+  Status read_object(GMimeObject* object, size_t depth, bool is_preferred) {
     if (depth > kMaxEmailDepth) {
       return make_error(ErrorCode::kTooLarge, "the e-mail nests its parts deeper than the limit of {}",
                         kMaxEmailDepth);
@@ -155,7 +167,7 @@ class MessageReader {
       return make_error(ErrorCode::kInvalidArgument, "{}", kEncryptedMessage);
     }
     if (GMIME_IS_MULTIPART(object)) {
-      return read_multipart(GMIME_MULTIPART(object), depth, reads_text);
+      return read_multipart(GMIME_MULTIPART(object), depth, is_preferred);
     }
     if (GMIME_IS_MESSAGE_PART(object)) {
       GMimeMessage* message = g_mime_message_part_get_message(GMIME_MESSAGE_PART(object));
@@ -164,10 +176,10 @@ class MessageReader {
                                                                GMIME_OBJECT(message), nullptr, stream) >= 0;
                             }));
     }
-    return GMIME_IS_PART(object) ? read_part(GMIME_PART(object), reads_text) : Status();
+    return GMIME_IS_PART(object) ? read_part(GMIME_PART(object), is_preferred) : Status();
   }
 
-  Status read_multipart(GMimeMultipart* multipart, size_t depth, bool reads_text) {
+  Status read_multipart(GMimeMultipart* multipart, size_t depth, bool is_preferred) {
     std::vector<GMimeObject*> children;
     children.reserve(g_mime_multipart_get_count(multipart));
     for (int index = 0; index < g_mime_multipart_get_count(multipart); ++index) {
@@ -186,19 +198,19 @@ class MessageReader {
     related_depth_ += related_count;
     for (GMimeObject* child : children) {
       DRIFTLESS_RETURN_IF_ERROR(read_object(
-          child, depth + 1, reads_text && (!has_alternatives || text_count_ == earlier_text_count)));
+          child, depth + 1, is_preferred && (!has_alternatives || text_count_ == earlier_text_count)));
     }
     related_depth_ -= related_count;
     return {};
   }
 
-  Status read_part(GMimePart* part, bool reads_text) {
+  Status read_part(GMimePart* part, bool is_preferred) {
     GMimeObject* object = GMIME_OBJECT(part);
     const bool is_attached = g_mime_part_is_attachment(part) != 0;
-    const bool is_html = has_type(object, "text", "html");
-    const bool is_body = (is_html || has_type(object, "text", "plain")) && !is_attached &&
-                         g_mime_part_get_filename(part) == nullptr;
-    if (is_body && !reads_text) {
+    const bool is_body = (has_type(object, "text", "html") || has_type(object, "text", "plain")) &&
+                         !is_attached && g_mime_part_get_filename(part) == nullptr;
+    if (is_body && !is_preferred) {
+      read_alternative_body(part);
       return {};
     }
     if (has_type(object, "image", "*") && !is_attached && g_mime_part_get_content_id(part) != nullptr) {
@@ -218,21 +230,40 @@ class MessageReader {
       }
       warnings_.emplace_back("a part of the body is encrypted with PGP: save a decrypted copy");
     }
-    if (!is_valid_utf8(*content)) {
+    DRIFTLESS_RETURN_IF_ERROR(append_body(*content, object, builder_));
+    text_count_ += is_blank(remove_byte_order_mark(*content)) ? 0 : 1;
+    return {};
+  }
+
+  void read_alternative_body(GMimePart* part) {
+    TextBuilder builder;
+    Status status = decode_content(part).and_then(
+        [&](const std::string& content) { return append_body(content, GMIME_OBJECT(part), builder); });
+    if (builder.is_too_large()) {
+      status = make_error(ErrorCode::kTooLarge, "its text exceeds the limit of {} bytes", kMaxDocumentBytes);
+    }
+    if (status) {
+      alternative_texts_.push_back(std::move(builder).flatten_text());
+    } else if (warnings_.size() < kMaxAttachmentCount) {
+      warnings_.push_back("an alternative of the body is not read: " + status.error().message);
+    }
+  }
+
+  static Status append_body(const std::string& content, GMimeObject* object, TextBuilder& builder) {
+    if (!is_valid_utf8(content)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the body is not valid UTF-8, and names no other charset");
     }
-    text_count_ += is_blank(remove_byte_order_mark(*content)) ? 0 : 1;
-    builder_.start_paragraph();
-    if (is_html) {
-      return append_html_text(*content, builder_);
+    builder.start_paragraph();
+    if (has_type(object, "text", "html")) {
+      return append_html_text(content, builder);
     }
-    append_plain_text(*content, object);
+    append_plain_text(content, object, builder);
     return {};
   }
 
   // In flowed text (RFC 3676), a line that ends with a space continues in the next one.
-  void append_plain_text(const std::string& text, GMimeObject* object) {
+  static void append_plain_text(const std::string& text, GMimeObject* object, TextBuilder& builder) {
     const auto has_parameter = [&](const char* name, std::string_view value) {
       return absl::AsciiStrToLower(
                  std::string(view_text(g_mime_object_get_content_type_parameter(object, name)))) == value;
@@ -248,13 +279,13 @@ class MessageReader {
       if (flowing_quote_depth == quote_depth) {
         line = content;
       } else if (flowing_quote_depth) {
-        builder_.start_line();
+        builder.start_line();
       }
       const bool flows = is_flowed && content.ends_with(' ') && content != "-- " && !is_blank(content);
       flowing_quote_depth = flows ? std::optional(quote_depth) : std::nullopt;
-      builder_.append_text(line.substr(0, line.size() - (flows ? deleted_space_count : 0)));
+      builder.append_text(line.substr(0, line.size() - (flows ? deleted_space_count : 0)));
       if (!flows) {
-        builder_.start_line();
+        builder.start_line();
       }
     }
   }
@@ -312,6 +343,7 @@ class MessageReader {
   }
 
   TextBuilder builder_;
+  std::vector<std::string> alternative_texts_;
   size_t text_count_ = 0;
   size_t related_depth_ = 0;
   std::vector<std::string> warnings_;
@@ -360,9 +392,11 @@ void record_damage(gint64 /*offset*/, GMimeParserWarning warning, const gchar* /
 
 }  // namespace
 
-Result<Email> read_email(std::string_view file_bytes) {
-  static std::once_flag initialization;
-  std::call_once(initialization, g_mime_init);
+Result<Email> read_email(std::string_view file_bytes, MimeFormat format) {
+  initialize_gmime();
+  if (file_bytes.find('\n') == std::string_view::npos && file_bytes.find('\r') != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "its lines end with CR alone: convert them to CRLF or LF");
+  }
   if (const size_t count = count_boundary_lines(file_bytes); count > kMaxBoundaryCount) {
     return make_error(ErrorCode::kTooLarge, "the e-mail has {} lines that may start a part, the limit is {}",
                       count, kMaxBoundaryCount);
@@ -389,7 +423,7 @@ Result<Email> read_email(std::string_view file_bytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the file is damaged: the e-mail is truncated, or lacks the boundary of a part");
   }
-  return MessageReader().read_message(message.get());
+  return MessageReader().read_message(message.get(), format);
 }
 
 }  // namespace driftless

@@ -1,6 +1,7 @@
 // Reads an e-mail in the format of RFC 5322 and MIME, as .eml files have it.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,12 +20,15 @@ struct EmailAttachment {
 
 struct Email {
   // The subject, the senders, the recipients and the date, and then the body. Plain text is preferred to
-  // HTML.
+  // HTML, and the paragraphs that only another alternative has are notes.
   FileText text;
   std::vector<EmailAttachment> attachments;  // Without the images that the body shows.
 };
 
+// A web archive (MHTML) has the format of an e-mail, but shows no header fields.
+enum class MimeFormat : uint8_t { kEmail, kWebArchive };
+
 // Fails if the e-mail is encrypted or truncated. May be called from several threads.
-[[nodiscard]] Result<Email> read_email(std::string_view file_bytes);
+[[nodiscard]] Result<Email> read_email(std::string_view file_bytes, MimeFormat format = MimeFormat::kEmail);
 
 }  // namespace driftless

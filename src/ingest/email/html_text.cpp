@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <libxml/HTMLparser.h>
 #include <libxml/parserInternals.h>
@@ -14,6 +15,7 @@
 #include "common/text.h"
 #include "ingest/code_points.h"
 #include "ingest/docx/number_format.h"
+#include "ingest/email/block_selectors.h"
 #include "ingest/file_limits.h"
 #include "ingest/splitting/punctuation.h"
 
@@ -117,6 +119,8 @@ struct HtmlStyle {
   size_t list_index = 0;  // In styles, of the innermost list.
   std::string_view list_format = "none";
   int next_number = 1;
+  BlockSelectors::MatchCounts match_counts;
+  bool is_css_block = false;  // Not inherited.
 };
 
 // The parser reports the end of every element whose start it has reported.
@@ -133,6 +137,12 @@ struct HtmlHandler {
     style.is_struck |= is_any_of(name, {"s", "strike", "del"}) || has_line_through(css);
     style.is_superscript |= name == "sup";
     style.is_subscript |= name == "sub";
+    style.is_css_block = block_selectors.match_element(
+        {name, find_attribute(attributes, "id"), find_attribute(attributes, "class"), css},
+        style.match_counts);
+    if (style.is_css_block) {
+      builder.end_word();
+    }
     if (name == "br") {
       builder.start_line();
     } else if (name == "tr") {
@@ -176,7 +186,13 @@ struct HtmlHandler {
   }
 
   void end_element(std::string_view name) {
+    if (name == "style") {
+      block_selectors.add_style_sheet(absl::StrReplaceAll(text, {{"<!--", ""}, {"-->", ""}}));
+    }
     flush_text();
+    if (styles.back().is_css_block) {
+      builder.end_word();
+    }
     styles.resize(std::max<size_t>(styles.size() - 1, 1));
     if (name == "li") {
       label.clear();
@@ -223,6 +239,7 @@ struct HtmlHandler {
   std::vector<HtmlStyle> styles{HtmlStyle()};  // Of the document and the open elements.
   std::string text;                            // Since the last tag.
   std::string label;                           // Of a list item, until its text starts.
+  BlockSelectors block_selectors;
   size_t row_depth = 0;
   bool is_too_deep = false;
 };
