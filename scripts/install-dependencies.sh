@@ -9,7 +9,7 @@ packages=(
   libabsl-dev libboost1.81-dev libboost-json1.81-dev libboost-url1.81-dev libcli11-dev libeigen3-dev
   libexpected-dev libfmt-dev libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev
   libutf8proc-dev libxxhash-dev libzstd-dev prometheus-cpp-dev zlib1g-dev
-  libcjose-dev libjansson-dev libcsv-dev libcurl4-openssl-dev libgmime-3.0-dev libpugixml-dev libxml2-dev libzip-dev
+  libcjose-dev libjansson-dev libcsv-dev libcurl4-openssl-dev libgmime-3.0-dev libgsf-1-dev libpugixml-dev libxml2-dev libzip-dev
 )
 if [[ "${1:-build}" == test ]]; then
   packages+=(

@@ -8,10 +8,13 @@ namespace driftless {
 // Of a PDF, Word or e-mail file.
 inline constexpr size_t kMaxFileBytes = size_t{256} << 20;
 
-// Of all parts of a Word file that are read. Each tag takes up to 128 bytes of memory.
+// Of all parts of a Word file that are read, and of the files embedded in it. Each tag takes up to 128 bytes
+// of memory.
 inline constexpr size_t kMaxUnpackedBytes = size_t{128} << 20;
 inline constexpr size_t kMaxXmlTagCount = 8'000'000;
 inline constexpr size_t kMaxElementDepth = 256;
+inline constexpr size_t kMaxEmbeddedFileCount = 1000;
+inline constexpr size_t kMaxEmbeddingDepth = 4;
 
 inline constexpr size_t kMaxPdfPageCount = 10'000;
 inline constexpr size_t kMaxPdfPageWordCount = 50'000;

@@ -97,13 +97,13 @@ def test_sentence_has_the_text_that_word_shows(load_file, path):
 
 def test_content_whose_text_the_file_lacks_is_named(cluster, path):
     contents = [
-        make_field("LISTNUM"),
+        make_field("TITLE"),
         "<w:r><x:future/></w:r>",
         "<w:r><w:object><o:OLEObject/></w:object></w:r>",
     ]
     write_docx(path, make_paragraph("It applies.", *contents))
     diagnostics = cluster.run_command("load", "--documents", path).stderr
-    assert [name for name in ("LISTNUM", "<future>", "embedded object") if name not in diagnostics] == []
+    assert [name for name in ("TITLE", "<future>", "embedded object") if name not in diagnostics] == []
 
 
 def test_struck_text_and_comments_leave_the_sentence(load_file, path):

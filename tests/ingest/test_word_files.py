@@ -57,6 +57,29 @@ def test_nested_list_has_its_clause_numbers_and_keeps_its_heading(load_body):
     assert document.texts[2] == f"2. Payment\n\n1. {CLAUSE}\n\n(a) at once; or\n\n(b) later."
 
 
+def make_list_field(arguments=""):
+    return f'<w:fldSimple w:instr="LISTNUM {arguments}"/>'
+
+
+def test_listnum_fields_have_their_numbers(load_body):
+    field = make_list_field()
+    levels = [("decimal", "%1."), ("lowerLetter", "(%2)"), ("lowerRoman", "(%3)")]
+    numbering = make_definition(0, *levels).replace(
+        "<w:lvl ", '<w:name w:val="Terms"/><w:lvl ', 1
+    ) + make_list(1, 0)
+    paragraphs = [
+        make_paragraph(field, field, "one ", field, " two ", field, " three"),
+        make_item(0, "It pays ", field, " rent, ", field, " tax, and ", make_list_field(r"\l 3"), " fees"),
+        make_item(1, "costs"),
+        make_paragraph(make_list_field(r"LegalDefault \l 2 \s 4"), "legal"),
+        make_paragraph(make_list_field("OutlineDefault"), "outline"),
+        make_paragraph(make_list_field(r"&quot;Terms&quot; \l 1"), "named"),
+    ]
+    assert " ".join(" ".join(load_body(*paragraphs, numbering=numbering).texts).split()) == (
+        "1) a) one i) two ii) three 1. It pays (a) rent, (b) tax, and (i) fees (c) costs 1.4. legal I. outline 2. named"
+    )
+
+
 def test_numbers_come_from_inherited_styles(load_body):
     levels = [
         ("upperRoman", "ARTICLE %1", '<w:pStyle w:val="A"/>'),

@@ -7,6 +7,8 @@
 #include "common/limits.h"
 #include "common/text.h"
 #include "ingest/code_points.h"
+#include "ingest/docx/embedded_files.h"
+#include "ingest/docx/metafile_text.h"
 #include "ingest/docx/word_bindings.h"
 #include "ingest/docx/word_equations.h"
 #include "ingest/docx/word_fields.h"
@@ -27,10 +29,42 @@ struct WordContext {
   explicit WordContext(const WordParts& word_parts)
       : parts(word_parts), styles(parts.styles), numbering(parts.numbering, styles) {}
 
+  static constexpr size_t kMaxMessageCount = 10;
+
   void add_warning(std::string warning) {
-    constexpr size_t kMaxWarningCount = 10;
-    if (warnings.size() < kMaxWarningCount) {
+    if (warnings.size() < kMaxMessageCount) {
       warnings.insert(std::move(warning));
+    }
+  }
+
+  void add_error(std::string error) {
+    if (errors.size() < kMaxMessageCount) {
+      errors.insert(std::move(error));
+    }
+  }
+
+  // Returns the file's text, or else null. Records the messages of its reader.
+  const StructuredText* check_embedded_file(const EmbeddedFile& file) {
+    if (!file.text) {
+      return nullptr;
+    }
+    const auto format_message = [&](std::string_view message) {
+      return fmt::format("the embedded file {}: {}", file.name, message);
+    };
+    const Result<FileText>& text = *file.text;
+    if (!text) {
+      add_error(format_message(text.error().message));
+      return nullptr;
+    }
+    std::ranges::for_each(text->warnings,
+                          [&](const std::string& warning) { add_warning(format_message(warning)); });
+    std::ranges::for_each(text->errors, [&](const std::string& error) { add_error(format_message(error)); });
+    return &text->document;
+  }
+
+  void record_omitted_text(std::string_view text) {
+    if (omitted_text.size() < kMaxDocumentBytes) {
+      omitted_text += text;
     }
   }
 
@@ -43,13 +77,17 @@ struct WordContext {
   const WordParts& parts;
   const WordStyles styles;
   WordNumbering numbering;
+  // From the first LISTNUM field on, the numbers of release 0.3.0, which did not count such fields.
+  std::optional<WordNumbering> earlier_numbering;
   // By ID. A note is removed when it is read, so that references cannot multiply it.
   NoteTable footnotes;
   NoteTable endnotes;
   NoteTable comments;
   size_t note_depth = 0;
   std::set<pugi::xml_node> read_graphics;
+  std::set<std::string> read_pictures;
   std::set<std::string> warnings;
+  std::set<std::string> errors;
   std::string omitted_text;
   std::string added_text;
 };
@@ -326,8 +364,9 @@ class StoryReader {
 
   // A paragraph without its mark joins the next one, and takes that one's number and style.
   void count_paragraph(pugi::xml_node paragraph) {
-    has_paragraph_text_ = false;
+    has_paragraph_text_ = has_run_text_ = false;
     label_ = {};
+    earlier_label_.clear();
     // Word numbers no paragraph that holds only a section break.
     const auto is_text = [](pugi::xml_node node) { return std::string_view(node.name()) == "t"; };
     if (!paragraph.child("pPr").child("sectPr").empty() && paragraph.find_node(is_text).empty()) {
@@ -343,6 +382,8 @@ class StoryReader {
     }
     const WordProperties properties = context_.styles.resolve_paragraph(paragraph);
     label_ = context_.numbering.count_paragraph(properties);
+    earlier_label_ = context_.earlier_numbering ? context_.earlier_numbering->count_paragraph(properties).text
+                                                : label_.text;
     label_.style.is_heading = properties.outline_level.value_or(kBodyOutlineLevel) < kBodyOutlineLevel;
   }
 
@@ -408,15 +449,83 @@ class StoryReader {
                  !is_one_of(root_.name(), {"chartSpace", "dataModel"})) {
         add_new_note(StoryReader(context_, part).read_graphic_text());
       }
-    } else if (name == "altChunk" || name == "subDoc") {
-      context_.add_warning("an embedded file is not read: open and save the file in Word, which merges it");
-    } else if (name == "object") {
-      context_.add_warning("an embedded object is not read: save it as a file of its own");
-      read_children(element);
+    } else if (name == "altChunk") {
+      read_imported_file(element);
+    } else if (name == "subDoc") {
+      context_.add_warning("a subdocument is not read: load it as a file of its own");
+    } else if (name == "object" || (name == "pict" && !element.child("OLEObject").empty())) {
+      read_object(element);
+    } else if (name == "imagedata" || name == "blip") {
+      read_picture(element);
     } else {
       return false;
     }
     return true;
+  }
+
+  void read_imported_file(pugi::xml_node element) {
+    const RelatedFile* part = find_related_file(context_.parts, element, "id");
+    const EmbeddedFile file = part == nullptr ? EmbeddedFile() : read_embedded_file(context_.parts, *part);
+    if (const StructuredText* document = context_.check_embedded_file(file)) {
+      builder_.set_page(pages_.add_text());
+      builder_.append_document(*document);
+    } else if (!file.text) {
+      context_.add_error("an imported file is not read: open and save the file in Word, which merges it");
+    }
+  }
+
+  // Word shows a picture of the object's content, or an icon.
+  void read_object(pugi::xml_node object) {
+    const pugi::xml_node source =
+        object.child(object.child("OLEObject").empty() ? "objectEmbed" : "OLEObject");
+    const auto has_value = [&](const char* name, std::string_view value) {
+      return source.attribute(name).value() == value;
+    };
+    const bool shows_content = !source.empty() && !has_value("DrawAspect", "Icon") &&
+                               !has_value("drawAspect", "icon") && !has_value("ProgID", "Package");
+    const RelatedFile* part = find_related_file(context_.parts, source, "id");
+    const EmbeddedFile file = part == nullptr ? EmbeddedFile() : read_embedded_file(context_.parts, *part);
+    if (const StructuredText* document = context_.check_embedded_file(file)) {
+      TextBuilder note;
+      note.append_document(*document);
+      add_new_note(std::move(note).flatten_text());
+      if (shows_content) {
+        return;
+      }
+    }
+    const size_t earlier_textless_count = textless_picture_count_;
+    read_children(object);
+    const std::string name = file.name.empty() ? "an embedded object" : "the embedded object " + file.name;
+    if (!file.text && shows_content && textless_picture_count_ != earlier_textless_count) {
+      context_.add_error(name + " has an unknown format, and its picture has no text");
+    } else if (!file.text) {
+      context_.add_warning(name + " is read only as far as Word shows it: save it as a file of its own");
+    }
+  }
+
+  void read_picture(pugi::xml_node element) {
+    const RelatedFile* part =
+        find_related_file(context_.parts, element, element.attribute("embed").empty() ? "id" : "embed");
+    if (part == nullptr ||
+        (part->extension == ".emf" && !context_.read_pictures.insert(part->part_name).second)) {
+      return;
+    }
+    const Result<std::string> text = part->extension == ".emf"
+                                         ? context_.parts.unpack_file(part->part_name).map(read_metafile_text)
+                                         : std::string();
+    if (!text) {
+      context_.add_warning("a picture " + text.error().message);
+    }
+    textless_picture_count_ += !text || text->empty() ? 1 : 0;
+    add_new_note(text.value_or(""));
+  }
+
+  void read_list_field(std::string_view instruction) {
+    if (!context_.earlier_numbering) {
+      context_.earlier_numbering = context_.numbering;
+    }
+    append_separate_word(
+        context_.numbering.count_field(parse_list_field(instruction), has_run_text_, label_.position));
   }
 
   void read_field_character(pugi::xml_node element) {
@@ -470,6 +579,13 @@ class StoryReader {
     // A tracked change may have deleted the result. A cross-reference has a copy of its target's number.
     if ((name == "QUOTE" && has_stored_result) ||
         (name.starts_with("AUTONUM") && !fields_.empty() && fields_.back().is_reference)) {
+      return;
+    }
+    if (name == "LISTNUM") {
+      // That in a cross-reference is a copy of its target.
+      if (fields_.empty() || !fields_.back().is_reference) {
+        read_list_field(field.instruction);
+      }
       return;
     }
     const std::optional<std::string> text = evaluator_.compute_text(
@@ -554,9 +670,8 @@ class StoryReader {
     if (is_code || !is_visible()) {
       return;
     }
-    if ((bound_text_ || (hiding_field_count_ != 0 && is_body_)) &&
-        context_.omitted_text.size() < kMaxDocumentBytes) {
-      context_.omitted_text += text;
+    if (bound_text_ || (hiding_field_count_ != 0 && is_body_)) {
+      context_.record_omitted_text(text);
     }
     if (hiding_field_count_ != 0) {
       return;
@@ -577,7 +692,12 @@ class StoryReader {
 
   void append_visible_text(std::string_view text) {
     if (!is_blank(text)) {
+      if (!has_paragraph_text_ && earlier_label_ != label_.text) {
+        context_.record_omitted_text(earlier_label_);
+        context_.record_added_text(label_.text);
+      }
       start_text();
+      has_run_text_ |= !is_in_added_text_;
     }
     const std::string_view alignment = run_properties_.vertical_alignment.value_or("");
     const bool is_struck = run_properties_.is_struck.value_or(false);
@@ -621,12 +741,15 @@ class StoryReader {
   WordProperties paragraph_properties_;
   WordProperties run_properties_;
   ListLabel label_;
+  std::string earlier_label_;  // See WordContext::earlier_numbering.
   bool has_paragraph_text_ = false;
+  bool has_run_text_ = false;  // Unlike the former, not set by a computed number.
   bool joins_next_paragraph_ = false;
   std::string superscript_;
   bool is_in_subscript_ = false;
   bool is_in_added_text_ = false;
   size_t text_count_ = 0;  // Of the pieces of text so far.
+  size_t textless_picture_count_ = 0;
   size_t deletion_depth_ = 0;
   size_t equation_depth_ = 0;
   // Within a bound content control, the value that replaces its text. It is empty once it is written.
@@ -664,16 +787,17 @@ Result<FileText> read_word_document(const WordParts& parts) {
     builder.add_margin(StoryReader(context, margin).read_flat_text());
   }
   std::vector<std::string> warnings(context.warnings.begin(), context.warnings.end());
+  std::vector<std::string> errors(context.errors.begin(), context.errors.end());
+  builder.record_added_text(context.added_text);
   for (const pugi::xml_node margin : parts.margins) {
     if (std::ranges::count(visible_margins, margin) == 0) {
       builder.add_omitted_text(StoryReader(context, margin).read_flat_text());
     }
   }
   builder.add_omitted_text(context.omitted_text);
-  builder.record_added_text(context.added_text);
   Result<StructuredText> document = std::move(builder).finish_text();
   DRIFTLESS_RETURN_IF_ERROR(document);
-  FileText result{std::move(*document), std::move(warnings)};
+  FileText result{std::move(*document), std::move(warnings), std::move(errors)};
   for (StructuredText::Note& margin : result.document.margins) {
     margin.offset = 0;
   }

@@ -10,8 +10,9 @@ namespace driftless {
 
 struct WordParts;
 
-// Footnotes, endnotes and text boxes become notes. Comments, hidden text and field codes are left out. The
-// pages are those that Word recorded when it last saved the file, and are unknown if it recorded none.
+// Footnotes, endnotes, comments, text boxes and embedded objects become notes. Hidden text and field codes
+// are left out. The pages are those that Word recorded when it last saved the file, and are unknown if it
+// recorded none.
 [[nodiscard]] Result<FileText> read_docx(std::string_view file_bytes);
 
 // The same for a file that is already unpacked.

@@ -1,6 +1,7 @@
 #include "ingest/docx/word_fields.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -116,6 +117,18 @@ void collect_unclosed_fields(pugi::xml_node parent, std::vector<pugi::xml_node>&
 
 std::string get_field_name(std::string_view instruction) {
   return absl::AsciiStrToUpper(std::string(consume_field_argument(instruction)));
+}
+
+ListField parse_list_field(std::string_view instruction) {
+  const auto parse_switch = [&](std::string_view name) {
+    int number = 0;
+    const bool is_number =
+        absl::SimpleAtoi(std::string(find_field_switch(instruction, name).value_or("")), &number);
+    return is_number ? std::optional(number) : std::nullopt;
+  };
+  consume_field_argument(instruction);
+  std::string list_name(consume_field_argument(instruction));
+  return {std::move(list_name), parse_switch("\\l"), parse_switch("\\s")};
 }
 
 std::set<pugi::xml_node> find_unclosed_fields(pugi::xml_node root) {

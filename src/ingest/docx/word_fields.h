@@ -13,6 +13,15 @@ namespace driftless {
 // Returns the uppercase first word of instruction, such as "PAGE".
 std::string get_field_name(std::string_view instruction);
 
+// The arguments of LISTNUM.
+struct ListField {
+  std::string list_name;
+  std::optional<int> level;  // From 1.
+  std::optional<int> start;
+};
+
+ListField parse_list_field(std::string_view instruction);
+
 // Returns the fldChar elements below root that begin a field which never ends.
 std::set<pugi::xml_node> find_unclosed_fields(pugi::xml_node root);
 

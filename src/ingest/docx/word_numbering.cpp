@@ -16,6 +16,8 @@ constexpr size_t kMaxLabelBytes = 128;
 constexpr int kMaxStartNumber = 32767;
 // Word's own limit is 2,047 definitions. Each list takes 700 bytes.
 constexpr size_t kMaxListCount = 100'000;
+// The ID of the list NumberDefault. Those of the other predefined lists follow it.
+constexpr int kDefaultListId = -3;
 
 int read_start(pugi::xml_node element) {
   return std::clamp(element.attribute("val").as_int(), 0, kMaxStartNumber);
@@ -36,6 +38,7 @@ std::string shorten_label(const std::string& label) {
 WordNumbering::WordNumbering(pugi::xml_node numbering, const WordStyles& styles) {
   absl::flat_hash_map<int, Levels> definitions;
   absl::flat_hash_map<int, std::string_view> linked_style_ids;
+  absl::flat_hash_map<int, std::string_view> names;
   absl::flat_hash_map<int, int> definition_ids;
   for (const pugi::xml_node definition : numbering.children("abstractNum")) {
     if (definitions.size() == kMaxListCount) {
@@ -47,6 +50,7 @@ WordNumbering::WordNumbering(pugi::xml_node numbering, const WordStyles& styles)
       read_level(level, levels);
     }
     linked_style_ids[id] = get_child_value(definition, "numStyleLink");
+    names[id] = get_child_value(definition, "name");
   }
   for (const pugi::xml_node list : numbering.children("num")) {
     definition_ids[list.attribute("numId").as_int()] = list.child("abstractNumId").attribute("val").as_int();
@@ -61,6 +65,9 @@ WordNumbering::WordNumbering(pugi::xml_node numbering, const WordStyles& styles)
     if (list_id == 0 || !definitions.contains(definition_id) || lists_.size() == kMaxListCount) {
       continue;
     }
+    if (const std::string_view name = names[definition_id]; !name.empty()) {
+      list_ids_.try_emplace(name, list_id);
+    }
     List& list = lists_[list_id] = {definition_id, definitions[definition_id]};
     for (const pugi::xml_node level_override : element.children("lvlOverride")) {
       read_level(level_override.child("lvl"), list.levels);
@@ -71,6 +78,34 @@ WordNumbering::WordNumbering(pugi::xml_node numbering, const WordStyles& styles)
       }
     }
   }
+  add_predefined_lists();
+}
+
+void WordNumbering::add_predefined_lists() {
+  using Texts = std::array<std::string_view, kLevelCount>;
+  const auto add_list = [&](std::string_view name, int id, const Texts& formats, const Texts& patterns) {
+    List& list = lists_[id] = {.definition_id = id};
+    for (size_t index = 0; index < kLevelCount; ++index) {
+      list.levels[index] = {.format = formats[index], .pattern = patterns[index], .start = 1};
+    }
+    list_ids_.try_emplace(name, id);
+  };
+  constexpr std::string_view kDecimal = "decimal";
+  constexpr std::string_view kLetter = "lowerLetter";
+  constexpr std::string_view kRoman = "lowerRoman";
+  add_list("NumberDefault", kDefaultListId,
+           {kDecimal, kLetter, kRoman, kDecimal, kLetter, kRoman, kDecimal, kLetter, kRoman},
+           {"%1)", "%2)", "%3)", "(%4)", "(%5)", "(%6)", "%7.", "%8.", "%9."});
+  add_list("OutlineDefault", kDefaultListId + 1,
+           {"upperRoman", "upperLetter", kDecimal, kLetter, kDecimal, kLetter, kRoman, kLetter, kRoman},
+           {"%1.", "%2.", "%3.", "%4)", "(%5)", "(%6)", "(%7)", "(%8)", "(%9)"});
+  Texts legal_formats;
+  legal_formats.fill(kDecimal);
+  Texts legal_patterns;
+  for (size_t index = 0; index < kLevelCount; ++index) {
+    legal_patterns[index] = std::string_view("%1.%2.%3.%4.%5.%6.%7.%8.%9.").substr(0, 3 * (index + 1));
+  }
+  add_list("LegalDefault", kDefaultListId + 2, legal_formats, legal_patterns);
 }
 
 void WordNumbering::read_level(pugi::xml_node element, Levels& levels) {
@@ -138,10 +173,10 @@ std::string WordNumbering::format_citation(const List& list, const Counters& cou
 
 ListLabel WordNumbering::count_paragraph(const WordProperties& properties) {
   const auto entry = lists_.find(properties.list_id.value_or(0));
-  if (entry == lists_.end()) {
+  if (entry == lists_.end() || entry->first < 0) {
     return {};
   }
-  List& list = entry->second;
+  const List& list = entry->second;
   // A style without a level has the one that names it.
   const size_t style_level_index =
       std::ranges::find(list.levels, properties.list_style_id, &Level::style_id) - list.levels.begin();
@@ -152,6 +187,39 @@ ListLabel WordNumbering::count_paragraph(const WordProperties& properties) {
   if (level_index >= kLevelCount) {
     return {};
   }
+  const Counters& counters = count_item({entry->first, level_index});
+  ListLabel label{format_label(list, counters, level_index),
+                  {.clause = format_citation(list, counters, level_index)},
+                  last_position_};
+  label.style.clause_level = label.style.clause.empty() ? 0 : static_cast<int>(level_index) + 1;
+  return label;
+}
+
+std::string WordNumbering::count_field(const ListField& field, bool follows_text, ListPosition& position) {
+  const ListPosition previous = position.list_id != 0 ? position : last_position_;
+  const auto named = list_ids_.find(field.list_name);
+  const int list_id = named != list_ids_.end() ? named->second
+                      : previous.list_id != 0  ? previous.list_id
+                                               : kDefaultListId;
+  int level = 1;
+  if (list_id == position.list_id) {
+    level = static_cast<int>(position.level_index) + (position.follows_text ? 1 : 2);
+  } else if (list_id == previous.list_id && (named == list_ids_.end() || list_id > 0)) {
+    level = static_cast<int>(previous.level_index) + 1;
+  }
+  position = {list_id, static_cast<size_t>(std::clamp<int>(field.level.value_or(level), 1, kLevelCount) - 1),
+              follows_text};
+  List& list = lists_.at(list_id);
+  if (field.start) {
+    list.start_overrides[position.level_index] = std::clamp(*field.start, 0, kMaxStartNumber);
+  }
+  return format_label(list, count_item(position), position.level_index);
+}
+
+const WordNumbering::Counters& WordNumbering::count_item(const ListPosition& position) {
+  last_position_ = position;
+  const size_t level_index = position.level_index;
+  List& list = lists_.at(position.list_id);
   Counters& counters = counters_[list.definition_id];
   for (size_t index = 0; index < kLevelCount; ++index) {
     std::optional<int>& counter = counters[index];
@@ -163,10 +231,7 @@ ListLabel WordNumbering::count_paragraph(const WordProperties& properties) {
                     .value_or(counter ? *counter + 1 : level.start);
     }
   }
-  ListLabel label{format_label(list, counters, level_index),
-                  {.clause = format_citation(list, counters, level_index)}};
-  label.style.clause_level = label.style.clause.empty() ? 0 : static_cast<int>(level_index) + 1;
-  return label;
+  return counters;
 }
 
 }  // namespace driftless

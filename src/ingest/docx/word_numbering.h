@@ -9,15 +9,24 @@
 #include <pugixml.hpp>
 #include <string>
 
+#include "ingest/docx/word_fields.h"
 #include "ingest/docx/word_styles.h"
 #include "ingest/structured_text.h"
 
 namespace driftless {
 
+// Of the last number in a paragraph.
+struct ListPosition {
+  int list_id = 0;  // 0 if the paragraph has no number yet.
+  size_t level_index = 0;
+  bool follows_text = false;
+};
+
 struct ListLabel {
   std::string text;  // As Word shows it, such as "Section 8.1" or "(a)".
   // Without a clause for an item: a bullet, a lowercase letter or numeral, or a label with a parenthesis.
   ParagraphStyle style;
+  ListPosition position;
 };
 
 // The elements must outlive this object.
@@ -29,6 +38,10 @@ class WordNumbering {
   // Counts the paragraph in its list, and returns its label, which is empty if it is in none. Call it for
   // each paragraph, in order.
   ListLabel count_paragraph(const WordProperties& properties);
+
+  // Counts a LISTNUM field in its list, and returns its number (17.16.5.33). position is that of its
+  // paragraph's label, and becomes the field's. follows_text says whether the paragraph has text before it.
+  std::string count_field(const ListField& field, bool follows_text, ListPosition& position);
 
  private:
   static constexpr size_t kLevelCount = 9;
@@ -54,7 +67,12 @@ class WordNumbering {
   static std::string format_label(const List& list, const Counters& counters, size_t level_index);
   static std::string format_citation(const List& list, const Counters& counters, size_t level_index);
 
+  void add_predefined_lists();
+  const Counters& count_item(const ListPosition& position);
+
   absl::flat_hash_map<int, List> lists_;
+  absl::flat_hash_map<std::string_view, int> list_ids_;  // By the name of their definition.
+  ListPosition last_position_;
   absl::flat_hash_map<int, Counters> counters_;  // By definition.
 };
 

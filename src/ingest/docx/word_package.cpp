@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 #include <filesystem>
+#include <optional>
 
 #include "common/text.h"
 #include "ingest/file_limits.h"
@@ -66,9 +67,11 @@ Result<Archive> open_archive(std::string_view bytes) {
 
 class PackageReader {
  public:
-  explicit PackageReader(Archive archive) : archive_(std::move(archive)) {}
+  PackageReader(Archive archive, std::shared_ptr<WordUsage> usage)
+      : archive_(std::move(archive)), usage_(std::move(usage)), parts_{.usage = usage_} {}
 
-  Result<WordParts> read_parts() && {
+  // Call it once.
+  Result<WordParts> read_parts() {
     const auto relationships = read_relationships("");
     DRIFTLESS_RETURN_IF_ERROR(relationships);
     const auto main = std::ranges::find(*relationships, "officeDocument", &Relationship::type);
@@ -85,24 +88,18 @@ class PackageReader {
     return std::move(parts_);
   }
 
- private:
-  zip_int64_t locate_part(const std::string& name) const {
-    const zip_int64_t index = zip_name_locate(archive_.get(), name.c_str(), 0);
-    return index >= 0 ? index : zip_name_locate(archive_.get(), name.c_str(), ZIP_FL_NOCASE);
-  }
-
   Result<std::string> unpack_part(const std::string& name) {
     zip_stat_t entry{};
     const zip_int64_t index = locate_part(name);
     if (index < 0 || zip_stat_index(archive_.get(), index, 0, &entry) != 0) {
       return make_error(ErrorCode::kInvalidArgument, "is missing, so the file is damaged");
     }
-    if (entry.size > kMaxUnpackedBytes - unpacked_bytes_) {
+    if (entry.size > kMaxUnpackedBytes - usage_->unpacked_bytes) {
       return make_error(ErrorCode::kTooLarge,
-                        "unpacks to {} bytes, the limit for all XML parts is {} ({} MiB)", entry.size,
-                        kMaxUnpackedBytes, kMaxUnpackedBytes >> 20);
+                        "unpacks to {} bytes, the limit for all XML parts and embedded files is {} ({} MiB)",
+                        entry.size, kMaxUnpackedBytes, kMaxUnpackedBytes >> 20);
     }
-    unpacked_bytes_ += entry.size;
+    usage_->unpacked_bytes += entry.size;
     const std::unique_ptr<zip_file_t, decltype(&zip_fclose)> file(zip_fopen_index(archive_.get(), index, 0),
                                                                   zip_fclose);
     if (!file) {
@@ -117,12 +114,22 @@ class PackageReader {
       return make_error(ErrorCode::kInvalidArgument,
                         "is damaged: it does not match its checksum or its size");
     }
-    tag_count_ += std::ranges::count(content, '<');
-    if (tag_count_ > kMaxXmlTagCount) {
-      return make_error(ErrorCode::kTooLarge, "brings the file to {} XML tags, the limit is {}", tag_count_,
-                        kMaxXmlTagCount);
-    }
     return content;
+  }
+
+ private:
+  zip_int64_t locate_part(const std::string& name) const {
+    const zip_int64_t index = zip_name_locate(archive_.get(), name.c_str(), 0);
+    return index >= 0 ? index : zip_name_locate(archive_.get(), name.c_str(), ZIP_FL_NOCASE);
+  }
+
+  Result<pugi::xml_node> parse_part(const std::string& xml) {
+    usage_->tag_count += std::ranges::count(xml, '<');
+    if (usage_->tag_count > kMaxXmlTagCount) {
+      return make_error(ErrorCode::kTooLarge, "brings the file to {} XML tags, the limit is {}",
+                        usage_->tag_count, kMaxXmlTagCount);
+    }
+    return parse_word_part(xml, parts_);
   }
 
   Result<pugi::xml_node> read_part(const std::string& name) {
@@ -130,7 +137,7 @@ class PackageReader {
       return make_error(ErrorCode::kTooLarge, "the file has over {} XML parts", kMaxPartCount);
     }
     return unpack_part(name)
-        .and_then([&](const std::string& xml) { return parse_word_part(xml, parts_); })
+        .and_then([&](const std::string& xml) { return parse_part(xml); })
         .map_error([&](const Error& error) {
           return Error{error.code, fmt::format("its part {} {}", make_printable(abbreviate_text(name, 80)),
                                                error.message)};
@@ -208,9 +215,41 @@ class PackageReader {
         const Result<pugi::xml_node> root = read_part(relationship.part_name);
         DRIFTLESS_RETURN_IF_ERROR(root);
         parts_.related_parts[{source, relationship.id}] = *root;
+      } else {
+        parts_.related_files[{source, relationship.id}] = {relationship.part_name,
+                                                           find_extension(relationship)};
       }
     }
     return {};
+  }
+
+  // The name of an imported part often ends with ".dat" or ".bin".
+  std::string find_extension(const Relationship& relationship) {
+    static constexpr auto kExtensions = std::to_array<std::pair<std::string_view, std::string_view>>(
+        {{"application/vnd.openxmlformats-officedocument.wordprocessingml.", ".docx"},
+         {"text/html", ".html"},
+         {"application/xhtml", ".html"},
+         {"message/rfc822", ".mht"},
+         {"multipart/related", ".mht"},
+         {"text/plain", ".txt"}});
+    const std::string name = absl::AsciiStrToLower("/" + relationship.part_name);
+    std::string extension = fs::path(name).extension();
+    if (absl::AsciiStrToLower(relationship.type) != "afchunk") {
+      return extension;
+    }
+    if (!media_types_) {
+      media_types_.emplace();
+      for (const pugi::xml_node entry : read_part("[Content_Types].xml").value_or(pugi::xml_node())) {
+        const std::string key =
+            entry.attribute("PartName")
+                .as_string((std::string(".") + entry.attribute("Extension").value()).c_str());
+        (*media_types_)[absl::AsciiStrToLower(key)] = entry.attribute("ContentType").value();
+      }
+    }
+    const std::string_view media_type = (*media_types_)[media_types_->contains(name) ? name : extension];
+    const auto* const known = std::ranges::find_if(
+        kExtensions, [&](const auto& entry) { return media_type.starts_with(entry.first); });
+    return known == kExtensions.end() ? extension : std::string(known->second);
   }
 
   // Like Word, it ignores an unreadable store, whose controls keep their last text.
@@ -233,17 +272,29 @@ class PackageReader {
   }
 
   const Archive archive_;
+  const std::shared_ptr<WordUsage> usage_;
   WordParts parts_;
-  size_t unpacked_bytes_ = 0;
-  size_t tag_count_ = 0;
+  // By the lowercase name or extension of a part. They are read at the first imported part.
+  std::optional<std::map<std::string, std::string_view>> media_types_;
 };
+
+std::pair<pugi::xml_node, std::string> make_relationship_key(pugi::xml_node element,
+                                                             const char* attribute_name) {
+  return {element.root().find_child([](pugi::xml_node node) { return node.type() == pugi::node_element; }),
+          element.attribute(attribute_name).value()};
+}
 
 }  // namespace
 
-Result<WordParts> read_word_parts(std::string_view file_bytes) {
-  return open_archive(file_bytes).and_then([](Archive archive) {
-    return PackageReader(std::move(archive)).read_parts();
-  });
+Result<WordParts> read_word_parts(std::string_view file_bytes, std::shared_ptr<WordUsage> usage) {
+  Result<Archive> archive = open_archive(file_bytes);
+  DRIFTLESS_RETURN_IF_ERROR(archive);
+  const auto reader = std::make_shared<PackageReader>(std::move(*archive), std::move(usage));
+  Result<WordParts> parts = reader->read_parts();
+  if (parts) {
+    parts->unpack_file = [reader](const std::string& name) { return reader->unpack_part(name); };
+  }
+  return parts;
 }
 
 Result<pugi::xml_node> parse_word_part(std::string_view xml, WordParts& parts) {
@@ -261,10 +312,14 @@ Result<pugi::xml_node> parse_word_part(std::string_view xml, WordParts& parts) {
 }
 
 pugi::xml_node find_related_part(const WordParts& parts, pugi::xml_node element, const char* attribute_name) {
-  const auto part = parts.related_parts.find(
-      {element.root().find_child([](pugi::xml_node node) { return node.type() == pugi::node_element; }),
-       element.attribute(attribute_name).value()});
+  const auto part = parts.related_parts.find(make_relationship_key(element, attribute_name));
   return part == parts.related_parts.end() ? pugi::xml_node() : part->second;
+}
+
+const RelatedFile* find_related_file(const WordParts& parts, pugi::xml_node element,
+                                     const char* attribute_name) {
+  const auto file = parts.related_files.find(make_relationship_key(element, attribute_name));
+  return file == parts.related_files.end() ? nullptr : &file->second;
 }
 
 std::string_view get_child_value(pugi::xml_node parent, const char* child_name) {
