@@ -5,7 +5,7 @@ import textwrap
 import zlib
 
 import pytest
-from support.pdf import make_page, write_pdf
+from support.pdf import make_page, make_scan, write_pdf
 
 pytestmark = pytest.mark.xdist_group("pdf_files")
 
@@ -330,9 +330,28 @@ def test_scan_is_refused(load_refused_file, tmp_path, stamp):
     assert "scan without text on 2 of its 3 pages" in load_refused_file(tmp_path / "scan.pdf")
 
 
-def test_page_without_text_is_named_in_a_warning(cluster, tmp_path):
-    write_pdf(tmp_path / "signed.pdf", [make_page([FILLER]), make_page([SENTENCE_START]), []])
-    assert "have no text: 3" in cluster.run_command("load", "--documents", tmp_path / "signed.pdf").stderr
+@pytest.mark.parametrize("blank_page_count", [0, 4])
+def test_scanned_page_fails_the_load_and_the_other_pages_are_stored(
+    cluster, read_document, tmp_path, blank_page_count
+):
+    footer = (72, 100, "Envelope 7F3A91C2")
+    pages = [
+        [(72, 600, f"The {topic} is delivered."), footer]
+        for topic in ("oak", "ash", "elm", "fir", "yew", "pine")
+    ]
+    pages[2:2] = [[make_scan(1), footer], *[[make_scan(0), footer]] * blank_page_count]
+    write_pdf(path := tmp_path / "signed.pdf", pages)
+    result = cluster.run_command("load", "--documents", path, check=False)
+    assert result.returncode == 1 and "signed.pdf" in result.stderr and "have no text: 3;" in result.stderr
+    assert read_document(path).list_missed(["oak is delivered", "pine is delivered"]) == []
+
+
+@pytest.mark.parametrize(
+    "page", [[], [make_scan(0)], ["72 700 468 1 re 60 72 1 648 re f\n"]], ids=["empty", "scan", "rules"]
+)
+def test_blank_page_is_no_error(cluster, tmp_path, page):
+    write_pdf(path := tmp_path / "signed.pdf", [make_page([FILLER]), make_page([SENTENCE_START]), page])
+    assert "signed.pdf" not in cluster.run_command("load", "--documents", path).stderr
 
 
 def damage_stream(content):

@@ -113,10 +113,116 @@ def test_form_value_is_stored_in_its_sentence(load_pages):
     assert load_pages([[*page, (152, 701, "twenty four")]]).has_phrase("term of twenty four months")
 
 
+@pytest.mark.parametrize(
+    ("lines", "value"),
+    [
+        (
+            [
+                "The tenant takes the premises for a term of",
+                "months from the start date, and may renew it once.",
+            ],
+            (283, 700),
+        ),
+        (
+            [
+                "The tenant takes the premises for a term of",
+                "months from the start date, and may renew it once.",
+            ],
+            (287, 701),
+        ),
+        (["The tenant takes the premises for a term of ____________", "months."], (295, 701)),
+        (
+            ["The tenant takes the premises for a term of", "              months from the start date."],
+            (74, 686),
+        ),
+    ],
+    ids=["end", "distant end", "underscores", "start"],
+)
+def test_form_value_at_the_edge_of_a_line_stays_in_its_sentence(load_pages, lines, value):
+    page = [*make_page(lines), *make_body("timber"), (*value, "twelve")]
+    assert load_pages([page]).has_phrase("term of twelve months")
+
+
+def test_cell_beside_the_first_line_of_another_is_no_form_value(load_pages):
+    page = [
+        *make_body("timber", y=714),
+        *make_page(["Number of the", "protocol"], y=686),
+        (147, 686, "A5346"),
+    ]
+    assert load_pages([page]).has_phrase("number of the protocol")
+
+
+@pytest.mark.parametrize(
+    ("line", "joined"),
+    [
+        ("L E A S E", "LEASE"),
+        ("W I T N E S S E T H:", "WITNESSETH"),
+        ("This is a L E A S E of land", "is a LEASE of land"),
+        ("It shall N O T apply", "shall NOT apply"),
+        ("B A D C  A B", "BADC AB"),
+    ],
+)
+def test_letters_that_may_be_expanded_match_in_both_readings(load_pages, line, joined):
+    assert load_pages([[(72, 700, line)]]).list_missed([line.lower(), joined.lower()]) == []
+
+
+def test_words_touch_only_if_they_are_parts_of_one(load_pages):
+    bold_part = (
+        "BT/F 12 Tf 72 700 Td(The sub)Tj 2 Tr( )Tj ET BT 0 Tr/F 12 Tf 109.7 700 Td(tenant pays.)Tj ET\n"
+    )
+    recognized_words = [(72, 600, "This"), (96, 600, "message", 13), (140.7, 600, "persists", 12.5)]
+    assert (
+        load_pages([[bold_part, *recognized_words]]).list_missed(["subtenant pays", "message persists"]) == []
+    )
+
+
+def test_quotation_that_wraps_at_its_opening_mark_stays_in_its_passage(load_pages):
+    lines = [
+        *["Le locataire peut mettre fin au bail dans les conditions et les formes qui suivent, et"] * 3,
+        "sans frais, en ouvrant la page de son compte personnel puis en cliquant sur",
+        "« Interrompre » dans la liste des contrats, au moins trente jours avant la fin de la",
+        "période qui est en cours.",
+    ]
+    assert "cliquant sur « Interrompre" in load_pages([make_page(lines)]).texts[0]
+
+
+def write_right_to_left_pdf(path, line, glyph_names):
+    """The letters from "à" on stand for glyph_names."""
+    write_pdf(path, [[(72, 700, line)]])
+    font = f"/Encoding<</Differences[224{glyph_names}]>>/FirstChar 32/LastChar 231/Widths[{'500 ' * 200}]"
+    path.write_text(path.read_text().replace("/Encoding/WinAnsiEncoding", font))
+
+
+def test_number_beside_a_latin_name_in_hebrew_matches_in_both_orders(load_file, tmp_path):
+    write_right_to_left_pdf(
+        path := tmp_path / "he.pdf", "àá áà àà Halcyon Fund 2020 áá àá", "/afii57664/afii57665"
+    )
+    assert load_file(path).list_missed(["בב Halcyon Fund 2020 אא", "בב 2020 Halcyon Fund אא"]) == []
+
+
+def test_arabic_ligature_of_lam_and_alef_is_in_reading_order(load_file, tmp_path):
+    write_right_to_left_pdf(
+        path := tmp_path / "ar.pdf", "ââãá à", "/uni0644_uni0627/uni0627/uni0645/uni0644_uni0623"
+    )
+    assert load_file(path).texts == ["لا الأمم"]
+
+
+def test_form_without_the_font_of_its_check_boxes_is_read(load_pages):
+    assert load_pages([[*make_body("timber"), "BT/ZaDb 12 Tf ET\n"]]).has_phrase("deliver the timber")
+
+
+def test_attached_files_of_a_pdf_are_named(cluster, tmp_path):
+    write_pdf(path := tmp_path / "cover.pdf", [make_body("timber")])
+    path.write_text(
+        path.read_text().replace("/Type/Catalog", "/Type/Catalog/Names<</EmbeddedFiles<</Names[]>>>>")
+    )
+    assert "attached files are not read" in cluster.run_command("load", "--documents", path).stderr
+
+
 def test_expanded_text_has_its_words(load_file, tmp_path):
     write_pdf(path := tmp_path / "lease.pdf", [[(72, 700, "LEASE AGREEMENT")]])
     path.write_bytes(path.read_bytes().replace(b"BT/F", b"BT 3 Tc/F").replace(b"/Length ", b"/Unused "))
-    assert load_file(path).texts == ["LEASE AGREEMENT"]
+    assert load_file(path).texts[0] == "LEASE AGREEMENT"
 
 
 def test_two_copies_of_a_letter_are_no_scan(load_pages):

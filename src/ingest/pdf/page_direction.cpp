@@ -1,8 +1,12 @@
 #include "ingest/pdf/page_direction.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <utf8proc.h>
 
+#include <array>
 #include <cmath>
 
 #include "common/text.h"
@@ -198,6 +202,57 @@ void reorder_opposite_runs(std::span<WordBox> words, bool is_page_mirrored) {
     }
     begin = std::find_if(end, words.end(), is_opposite);
   }
+}
+
+std::optional<std::string> move_numbers_behind_opposite_runs(std::string_view line, bool is_page_mirrored) {
+  if (!is_page_mirrored && std::ranges::all_of(line, absl::ascii_isascii)) {
+    return std::nullopt;
+  }
+  const Direction page_direction = is_page_mirrored ? Direction::kRightToLeft : Direction::kLeftToRight;
+  const auto is_opposite = [&](const std::string& word) {
+    const Direction direction = find_direction(word);
+    return direction != page_direction && direction != Direction::kNeutral;
+  };
+  std::vector<std::string> words = absl::StrSplit(std::string(line), ' ');
+  bool has_moved = false;
+  for (auto begin = std::ranges::find_if(words, is_opposite); begin != words.end();) {
+    auto end = std::find_if(begin, words.end(),
+                            [&](const std::string& word) { return find_direction(word) == page_direction; });
+    while (!is_opposite(*std::prev(end))) {
+      --end;
+    }
+    if (begin != words.begin() && find_direction(*std::prev(begin)) == Direction::kNeutral &&
+        std::ranges::any_of(*std::prev(begin), absl::ascii_isdigit)) {
+      std::rotate(std::prev(begin), begin, end);
+      has_moved = true;
+    }
+    begin = std::find_if(end, words.end(), is_opposite);
+  }
+  return has_moved ? std::optional(absl::StrJoin(words, " ")) : std::nullopt;
+}
+
+std::string reorder_lam_alef_ligatures(std::string& line) {
+  // No alef follows another, and the article is no word by itself.
+  static constexpr auto kSequences =
+      std::to_array<std::pair<absl::string_view, absl::string_view>>({{"اال", "الا"},
+                                                                      {"األ", "الأ"},
+                                                                      {"اإل", "الإ"},
+                                                                      {"اآل", "الآ"},
+                                                                      {"إال", "إلا"},
+                                                                      {"أال", "ألا"},
+                                                                      {" ال ", " لا "},
+                                                                      {" وال ", " ولا "},
+                                                                      {" فال ", " فلا "}});
+  constexpr std::string_view kLam = "ل";
+  std::string moved_letters;
+  if (line.find(kLam) != std::string::npos) {
+    std::string text = " " + line + " ";
+    for (int count = absl::StrReplaceAll(kSequences, &text); count > 0; --count) {
+      moved_letters += kLam;
+    }
+    line = text.substr(1, line.size());
+  }
+  return moved_letters;
 }
 
 }  // namespace driftless

@@ -1,8 +1,10 @@
 // Reduces rotated pages and right-to-left scripts to upright text that runs from left to right.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "ingest/pdf/word_boxes.h"
@@ -20,5 +22,13 @@ bool mirror_right_to_left_page(PageWords& page);
 // The words of a line ascend by their left edges. Puts each run of words that goes against the page's
 // direction in reading order, and mirrors their boxes within the run.
 void reorder_opposite_runs(std::span<WordBox> words, bool is_page_mirrored);
+
+// In right-to-left text, "10 Windows" and "Windows 10" are drawn alike, and the former function gives the
+// first. Returns line with the second order, or nothing if no number precedes such a run.
+std::optional<std::string> move_numbers_behind_opposite_runs(std::string_view line, bool is_page_mirrored);
+
+// mirror_right_to_left_page() reverses the two letters of the Arabic ligature of lam and alef. Undoes that
+// where Arabic cannot have the result. Returns the letters that it has moved.
+std::string reorder_lam_alef_ligatures(std::string& line);
 
 }  // namespace driftless

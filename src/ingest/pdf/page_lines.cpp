@@ -8,6 +8,8 @@
 #include <span>
 
 #include "common/text.h"
+#include "ingest/pdf/form_values.h"
+#include "ingest/pdf/letter_spacing.h"
 #include "ingest/pdf/page_direction.h"
 #include "ingest/splitting/clause_marker.h"
 #include "ingest/splitting/punctuation.h"
@@ -16,10 +18,6 @@ namespace driftless {
 namespace {
 
 // Distances are fractions of the text's height, which is about 1.15 times its font size.
-constexpr float kMaxLetterGap = 0.08F;
-constexpr float kMaxSpacedLetterGap = 0.19F;
-constexpr float kMaxExpandedLetterGap = 0.5F;
-constexpr float kMinCellGap = 0.65F;
 constexpr float kMinIsolatedCellGap = 3;
 constexpr float kMinSuperscriptRise = 0.17F;
 constexpr float kMaxSuperscriptHeight = 0.9F;
@@ -106,38 +104,19 @@ void reorder_superscripts(std::vector<WordBox>& words) {
   }
 }
 
-// The values of a form are drawn after its text. Moves each word into the gap that an earlier row has for it,
-// or behind the value's previous word.
-void reorder_form_values(std::vector<WordBox>& words) {
-  constexpr size_t kMaxGapCount = 256;
-  constexpr float kMaxValueDistance = 1.5F;
-  std::vector<size_t> gap_indexes;  // Of the word before each gap.
+// Returns the text of the values.
+std::string reorder_form_values(std::vector<WordBox>& words) {
+  const std::vector<size_t> anchors = find_form_value_anchors(words);
   std::vector<std::pair<size_t, size_t>> order;
-  bool has_moved = false;
+  std::string moved_text;
   for (size_t index = 0; index < words.size(); ++index) {
-    const PageBox& box = words[index].box;
-    const float height = box.get_height();
-    const bool continues_row =
-        index != 0 && is_on_same_row(words[index - 1].box, box) && box.left > words[index - 1].box.left;
-    const auto fits_gap = [&](size_t gap_index) {
-      const PageBox& before = words[gap_index].box;
-      const bool follows_value = continues_row && order.back().first == gap_index;
-      return is_on_same_row(before, box) && height < 1.5F * before.get_height() &&
-             box.left > before.right - height / 5 && box.right < words[gap_index + 1].box.left + height / 5 &&
-             (follows_value || (!continues_row && box.left < before.right + kMaxValueDistance * height));
-    };
-    const auto gap = std::ranges::find_if(gap_indexes, fits_gap);
-    const bool is_value = gap != gap_indexes.end();
-    order.emplace_back(is_value ? *gap : index, index);
-    has_moved |= is_value;
-    if (!is_value && continues_row && order[index - 1].first == index - 1 &&
-        box.left - words[index - 1].box.right > height && gap_indexes.size() < kMaxGapCount) {
-      gap_indexes.push_back(index - 1);
-    }
+    order.emplace_back(anchors[index], index);
+    moved_text += anchors[index] != index ? words[index].text : "";
   }
-  if (has_moved) {
+  if (!moved_text.empty()) {
     apply_word_order(order, words);
   }
+  return moved_text;
 }
 
 std::vector<Row> group_rows(std::span<WordBox> words, bool is_mirrored) {
@@ -261,92 +240,18 @@ bool starts_cell(std::span<const Row> rows, size_t row_index, size_t word_index,
                                                                      : !is_crossed && has_open_neighbor);
 }
 
-// Returns the gap that a quarter of the gaps between words do not exceed, or 0 if there are too few to tell.
-float measure_space_width(const Row& row) {
-  std::vector<float> gaps;
-  for (size_t index = 1; index < row.words.size(); ++index) {
-    if (const float gap = row.words[index].box.left - row.words[index - 1].box.right;
-        gap > kMaxLetterGap * row.box.get_height()) {
-      gaps.push_back(gap);
-    }
-  }
-  if (gaps.size() < 2) {
-    return 0;
-  }
-  std::ranges::nth_element(gaps, gaps.begin() + std::ssize(gaps) / 4);
-  return gaps[gaps.size() / 4];
+// The first word of « Annuler » or § 5 does not end at its no-break space.
+float measure_first_word(std::span<const WordBox> words) {
+  const bool is_bound = words.size() > 1 && (words.front().text == "«" || words.front().text == "§");
+  return words[is_bound ? 1 : 0].box.right - words.front().box.left;
 }
 
-bool is_single_character(const WordBox& word) {
-  std::string_view text = word.text;
-  consume_code_point(text);
-  return text.empty();
-}
-
-// False for the groups of a list, such as "A B C D" and "Y N Y N". Each of letters is one character.
-bool is_spelled_word(std::span<const WordBox> letters) {
-  constexpr size_t kMinLetterCount = 4;
-  const auto is_vowel_or_non_ascii = [](const WordBox& letter) {
-    return letter.text.size() > 1 || letter.text.find_first_of("AEIOUaeiou") == 0;
-  };
-  return letters.size() >= kMinLetterCount && std::ranges::any_of(letters, is_vowel_or_non_ascii) &&
-         !std::ranges::is_sorted(letters, {}, &WordBox::text);
-}
-
-// Whether gaps wider than max_letter_gap divide letters into several groups, of which one spells a word.
-bool has_expanded_words(std::span<const WordBox> letters, float max_letter_gap) {
-  const auto is_word_gap = [&](const WordBox& previous, const WordBox& letter) {
-    return letter.box.left - previous.box.right > max_letter_gap;
-  };
-  for (std::span rest = letters; !rest.empty();) {
-    const size_t count =
-        std::min<size_t>(std::ranges::adjacent_find(rest, is_word_gap) - rest.begin() + 1, rest.size());
-    if (count < letters.size() && is_spelled_word(rest.first(count))) {
-      return true;
-    }
-    rest = rest.subspan(count);
-  }
-  return false;
-}
-
-// Poppler ends a word at a space, and also where the size or the baseline changes, or letters are set apart.
-float measure_letter_gap(std::span<const WordBox> words, float height) {
-  constexpr size_t kMinSpacedLetterCount = 4;
-  const size_t letter_count = std::ranges::count_if(words, is_single_character);
-  if (letter_count < kMinSpacedLetterCount || letter_count * 3 < words.size() * 2) {
-    return kMaxLetterGap * height;
-  }
-  // Single letters and digits with only spaces between them are a list.
-  const float gap = measure_space_width({.words = words});
-  const auto is_digit = [](const WordBox& word) { return absl::ascii_isdigit(word.text.front()); };
-  const bool is_expanded = gap < kMaxExpandedLetterGap * height && letter_count == words.size() &&
-                           has_expanded_words(words, gap + height / 5) &&
-                           std::cmp_less(std::ranges::count_if(words, is_digit) * 2, words.size());
-  return gap < kMaxSpacedLetterGap * height || is_expanded
-             ? std::max(kMaxLetterGap * height, gap + height / 20)
-             : kMaxLetterGap * height;
-}
-
-// Between two words of one size on one baseline, Poppler has seen a space, however narrow it is.
-bool is_same_word(const WordBox& previous, const WordBox& word, float letter_gap) {
-  const float gap = word.box.left - previous.box.right;
-  const bool has_same_font = previous.box.top == word.box.top && previous.box.bottom == word.box.bottom;
-  // An accent may be drawn over its letter, whereas a word over another one is an annotation.
-  const bool is_overlaid =
-      gap < -std::max(word.box.get_height(), std::min(previous.box.get_width(), word.box.get_width())) / 2 &&
-      !is_single_character(previous) && !is_single_character(word);
-  return gap < letter_gap && !is_overlaid &&
-         (!has_same_font || gap < 0 || is_single_character(previous) || is_single_character(word));
-}
-
-PdfLine make_line(std::span<const WordBox> words, uint32_t page_number) {
-  PdfLine line{
-      .box = measure_words(words), .first_word_width = words.front().box.get_width(), .page = page_number};
-  const float height = line.box.get_height();
-  const float letter_gap = measure_letter_gap(words, height);
+PdfLine make_line(std::span<const WordBox> words, const PageBox& box, const WordJoins& joins,
+                  uint32_t page_number) {
+  PdfLine line{.box = box, .first_word_width = measure_first_word(words), .page = page_number};
   bool follows_superscript = false;
   for (const WordBox& word : words) {
-    const bool is_joined = &word != words.data() && is_same_word(*(&word - 1), word, letter_gap);
+    const bool is_joined = joins[&word - words.data()];
     const bool is_superscript = is_superscript_of(word.box, line.box);
     if (!is_superscript) {
       line.text.append(line.text.empty() || is_joined ? "" : " ").append(word.text);
@@ -358,6 +263,20 @@ PdfLine make_line(std::span<const WordBox> words, uint32_t page_number) {
     follows_superscript = is_superscript;
   }
   return line;
+}
+
+void add_line(std::span<const WordBox> words, uint32_t page_number, bool is_mirrored, PdfPage& page) {
+  const PageBox box = measure_words(words);
+  const LineReadings readings = find_word_joins(words, box.get_height());
+  PdfLine& line = page.lines.emplace_back(make_line(words, box, readings.likely_joins, page_number));
+  page.moved_text += reorder_lam_alef_ligatures(line.text);
+  if (!readings.other_joins.empty()) {
+    page.alternative_texts.push_back(
+        format_whole_line(make_line(words, box, readings.other_joins, page_number)));
+  }
+  if (std::optional<std::string> text = move_numbers_behind_opposite_runs(line.text, is_mirrored)) {
+    page.alternative_texts.push_back(std::move(*text));
+  }
 }
 
 // Browsers draw the labels of a list apart from its items. A bare number may count the lines of a pleading.
@@ -401,20 +320,21 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
   page.height = words.height;
   const bool is_mirrored = mirror_right_to_left_page(words);
   reorder_superscripts(words.words);
-  reorder_form_values(words.words);
+  const std::string value_text = reorder_form_values(words.words);
   const std::vector<Row> rows = group_rows(words.words, is_mirrored);
   for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
     const Row& row = rows[row_index];
-    const float space_width = measure_space_width(row);
+    const float space_width = measure_space_width(row.words, kMaxLetterGap * row.box.get_height());
     for (size_t begin = 0, end = 1; begin < row.words.size(); ++end) {
       if (end == row.words.size() ||
           starts_cell(rows, row_index, end, begin, std::min(space_width, 2 * row.box.get_height()))) {
-        page.lines.push_back(make_line(row.words.subspan(begin, end - begin), page_number));
+        add_line(row.words.subspan(begin, end - begin), page_number, is_mirrored, page);
         begin = end;
       }
     }
   }
   attach_separate_labels(page.lines);
+  page.moved_text += value_text;
   return page;
 }
 

@@ -12,6 +12,8 @@ namespace driftless {
 
 // What a gap exceeds the line pitch by, as a fraction of the text's height, if it ends a paragraph.
 constexpr float kMinParagraphGap = 0.25F;
+// Between two cells or columns, in the same unit.
+constexpr float kMinCellGap = 0.65F;
 
 // The words of one row within one column or cell.
 struct PdfLine {
@@ -30,8 +32,10 @@ struct PdfLine {
 
 struct PdfPage {
   float height = 0;
-  std::vector<PdfLine> lines;        // In the order in which the file draws them.
-  std::vector<std::string> margins;  // Texts that are not among the lines.
+  std::vector<PdfLine> lines;                  // In the order in which the file draws them.
+  std::vector<std::string> margins;            // Texts that are not among the lines.
+  std::vector<std::string> alternative_texts;  // See TextBuilder::add_alternative_text().
+  std::string moved_text;                      // The characters that release 0.3.0 stored in another order.
 };
 
 PdfPage group_page_lines(PageWords words, uint32_t page_number);

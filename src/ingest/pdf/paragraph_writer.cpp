@@ -10,6 +10,7 @@ namespace driftless {
 namespace {
 
 constexpr float kMinHeadingHeightRatio = 1.25F;
+constexpr float kMinWrappedLineWidth = 20;  // As a multiple of its height.
 
 // Chinese and Japanese have wide characters, and no spaces. Korean has both.
 bool starts_unspaced(std::string_view text) {
@@ -38,6 +39,12 @@ bool ParagraphWriter::starts_paragraph(const PdfLine& line) {
   const bool is_previous_full = is_full(previous, line, previous_right_edge_);
   if (is_unfinished(previous) && continues_sentence(line)) {
     line_pitch_ = is_in_same_column && is_previous_full && pitch < 3 ? pitch : line_pitch_;
+    return false;
+  }
+  // Without spaces, a sentence wraps at the edge itself. A line with digits in another font may be higher.
+  if (starts_unspaced(line.text) && is_unfinished(previous) && is_in_same_column && pitch < 2 &&
+      previous.box.right + height > previous_right_edge_ &&
+      previous.box.get_width() > kMinWrappedLineWidth * height) {
     return false;
   }
   return !is_previous_full || (is_in_same_column && pitch > line_pitch_ + kMinParagraphGap) ||

@@ -1,5 +1,6 @@
 #include "ingest/pdf/pdf_converter.h"
 
+#include <absl/strings/str_replace.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -12,6 +13,7 @@
 #include <cstdio>
 #include <cstring>
 #include <memory>
+#include <span>
 
 #include "common/text.h"
 #include "ingest/file_limits.h"
@@ -37,13 +39,21 @@ std::string read_memory_file(FILE* file) {
   return content;
 }
 
-// Returns the child's wait status.
-Result<int> run_converter(const StandardStreams& streams) {
-  // -raw keeps the order in which the file draws its words. -nodiag would also drop the word after a
-  // watermark.
-  const std::string last_page = std::to_string(kMaxPdfPageCount + 1);
-  const auto arguments = std::to_array<const char*>(
-      {"pdftotext", "-bbox", "-raw", "-enc", "UTF-8", "-l", last_page.c_str(), "-", "-", nullptr});
+struct ConverterOutcome {
+  int status = 0;  // Of waitpid().
+  std::string output;
+  std::string messages;
+};
+
+// arguments starts with the program, and ends with null.
+Result<ConverterOutcome> run_converter(std::span<const char* const> arguments, std::string_view pdf_bytes) {
+  const StandardStreams streams{create_memory_file(), create_memory_file(), create_memory_file()};
+  if (std::ranges::any_of(streams, std::logical_not()) ||
+      std::fwrite(pdf_bytes.data(), 1, pdf_bytes.size(), streams[STDIN_FILENO].get()) != pdf_bytes.size() ||
+      std::fseek(streams[STDIN_FILENO].get(), 0, SEEK_SET) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot pass the file to {}: {}", arguments.front(),
+                      std::strerror(errno));
+  }
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   for (int index = 0; index < std::ssize(streams); ++index) {
@@ -56,8 +66,8 @@ Result<int> run_converter(const StandardStreams& streams) {
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) {
     return make_error(ErrorCode::kIoError,
-                      "cannot run pdftotext, which reads PDF files: {}; install the package poppler-utils",
-                      std::strerror(error));
+                      "cannot run {}, which reads PDF files: {}; install the package poppler-utils",
+                      arguments.front(), std::strerror(error));
   }
   for (const auto& [resource, value] : {std::pair{RLIMIT_CPU, kMaxConverterCpuSeconds},
                                         {RLIMIT_AS, kMaxConverterMemoryBytes},
@@ -70,10 +80,12 @@ Result<int> run_converter(const StandardStreams& streams) {
   int status = 0;
   while (waitpid(pid, &status, 0) < 0) {
     if (errno != EINTR) {
-      return make_error(ErrorCode::kIoError, "cannot wait for pdftotext: {}", std::strerror(errno));
+      return make_error(ErrorCode::kIoError, "cannot wait for {}: {}", arguments.front(),
+                        std::strerror(errno));
     }
   }
-  return status;
+  return ConverterOutcome{status, read_memory_file(streams[STDOUT_FILENO].get()),
+                          read_memory_file(streams[STDERR_FILENO].get())};
 }
 
 // Poppler skips what it cannot decode, and still succeeds. Returns the first message that means lost text.
@@ -109,7 +121,10 @@ Status check_outcome(int status, std::string_view messages) {
                      messages.find("security handler") != std::string_view::npos)) {
     return make_error(ErrorCode::kInvalidArgument, "the file is encrypted: save a copy without a password");
   }
-  if (const std::string_view damage = has_failed ? messages : find_damage_message(messages);
+  // Many forms do not define the font ZapfDingbats, in which Poppler draws the marks of their check boxes.
+  const std::string other_messages =
+      absl::StrReplaceAll(std::string(messages), {{"Unknown font tag 'ZaDb'", ""}});
+  if (const std::string_view damage = has_failed ? messages : find_damage_message(other_messages);
       has_failed || !damage.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the file is damaged: pdftotext reports \"{}\"",
                       format_first_line(damage));
@@ -140,16 +155,27 @@ Result<ConvertedPdf> convert_to_word_boxes(std::string_view pdf_bytes) {
         ErrorCode::kInvalidArgument,
         "the file is a portfolio of other files: extract them, for example with `pdfdetach -saveall`");
   }
-  const StandardStreams streams{create_memory_file(), create_memory_file(), create_memory_file()};
-  if (std::ranges::any_of(streams, std::logical_not()) ||
-      std::fwrite(pdf_bytes.data(), 1, pdf_bytes.size(), streams[STDIN_FILENO].get()) != pdf_bytes.size() ||
-      std::fseek(streams[STDIN_FILENO].get(), 0, SEEK_SET) != 0) {
-    return make_error(ErrorCode::kIoError, "cannot pass the file to pdftotext: {}", std::strerror(errno));
-  }
-  const Result<int> status = run_converter(streams);
-  DRIFTLESS_RETURN_IF_ERROR(status);
-  DRIFTLESS_RETURN_IF_ERROR(check_outcome(*status, read_memory_file(streams[STDERR_FILENO].get())));
-  return ConvertedPdf{read_memory_file(streams[STDOUT_FILENO].get()), catalog.is_dynamic_form};
+  // -raw keeps the order in which the file draws its words. -nodiag would also drop the word after a
+  // watermark.
+  const std::string last_page = std::to_string(kMaxPdfPageCount + 1);
+  Result<ConverterOutcome> outcome =
+      run_converter(std::to_array<const char*>({"pdftotext", "-bbox", "-raw", "-enc", "UTF-8", "-l",
+                                                last_page.c_str(), "-", "-", nullptr}),
+                    pdf_bytes);
+  DRIFTLESS_RETURN_IF_ERROR(outcome);
+  DRIFTLESS_RETURN_IF_ERROR(check_outcome(outcome->status, outcome->messages));
+  return ConvertedPdf{std::move(outcome->output), catalog.is_dynamic_form, catalog.has_embedded_files};
+}
+
+std::string render_pages(std::string_view pdf_bytes, size_t first_page_number, size_t last_page_number) {
+  const std::string dpi = std::to_string(kPageImageDpi);
+  const std::string first_page = std::to_string(first_page_number);
+  const std::string last_page = std::to_string(last_page_number);
+  Result<ConverterOutcome> outcome =
+      run_converter(std::to_array<const char*>({"pdftoppm", "-gray", "-r", dpi.c_str(), "-f",
+                                                first_page.c_str(), "-l", last_page.c_str(), "-", nullptr}),
+                    pdf_bytes);
+  return outcome ? std::move(outcome->output) : "";
 }
 
 }  // namespace driftless

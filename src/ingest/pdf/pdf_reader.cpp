@@ -1,13 +1,12 @@
 #include "ingest/pdf/pdf_reader.h"
 
 #include <fmt/ranges.h>
-#include <utf8proc.h>
 
-#include "common/text.h"
 #include "ingest/pdf/footnotes.h"
 #include "ingest/pdf/page_margins.h"
 #include "ingest/pdf/pdf_converter.h"
 #include "ingest/pdf/reading_order.h"
+#include "ingest/pdf/scanned_pages.h"
 
 namespace driftless {
 namespace {
@@ -15,23 +14,14 @@ namespace {
 // Where a service stamps a scan, in points from its top or bottom.
 constexpr float kStampZone = 40;
 
-// A font without a mapping to Unicode gives private characters, symbols and replacement characters.
 bool has_readable_text(const PdfPage& page) {
-  size_t readable_count = 0;
-  size_t unmapped_count = 0;
+  ptrdiff_t readability = 0;
   for (const PdfLine& line : page.lines) {
-    if (std::min(line.box.get_middle(), page.height - line.box.get_middle()) < kStampZone &&
-        line.box.get_middle() < page.height) {
-      continue;
-    }
-    for (std::string_view rest = line.text; !rest.empty();) {
-      const int32_t code_point = consume_code_point(rest);
-      const utf8proc_category_t category = utf8proc_category(code_point);
-      readable_count += category >= UTF8PROC_CATEGORY_LU && category <= UTF8PROC_CATEGORY_NO ? 1 : 0;
-      unmapped_count += category == UTF8PROC_CATEGORY_CO || code_point == 0xFFFD ? 1 : 0;
-    }
+    const float middle = line.box.get_middle();
+    const bool is_stamp = std::min(middle, page.height - middle) < kStampZone && middle < page.height;
+    readability += is_stamp ? 0 : rate_readability(line.text);
   }
-  return readable_count > unmapped_count;
+  return readability > 0;
 }
 
 // In each language, the page that stands in for a dynamic form asks for Adobe's viewer.
@@ -48,23 +38,12 @@ std::string format_page_list(std::span<const size_t> page_numbers) {
                      page_numbers.size() > kMaxListedCount ? ", ..." : "");
 }
 
-}  // namespace
+struct PdfText {
+  StructuredText document;
+  std::vector<size_t> empty_page_numbers;
+};
 
-Result<FileText> read_pdf(std::string_view file_bytes) {
-  const Result<ConvertedPdf> converted = convert_to_word_boxes(file_bytes);
-  DRIFTLESS_RETURN_IF_ERROR(converted);
-  Result<FileText> text = read_word_boxes(converted->xhtml);
-  if (text && converted->is_dynamic_form) {
-    if (is_form_placeholder(text->document.text)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the file is a dynamic XFA form, whose pages have no text: print it to a PDF file");
-    }
-    text->warnings.emplace_back("the file is a dynamic XFA form, and only its stored pages are read");
-  }
-  return text;
-}
-
-Result<FileText> read_word_boxes(std::string_view xhtml) {
+Result<PdfText> read_pages(std::string_view xhtml) {
   std::vector<PdfPage> pages;
   DRIFTLESS_RETURN_IF_ERROR(parse_word_boxes(xhtml, [&](PageWords words) {
     pages.push_back(group_page_lines(std::move(words), static_cast<uint32_t>(pages.size() + 1)));
@@ -93,14 +72,49 @@ Result<FileText> read_word_boxes(std::string_view xhtml) {
     }
   }
   write_in_reading_order(pages, builder);
+  for (const PdfPage& page : pages) {
+    builder.add_omitted_text(page.moved_text);
+    builder.record_added_text(page.moved_text);
+    for (const std::string& text : page.alternative_texts) {
+      builder.add_alternative_text(text);
+    }
+  }
   Result<StructuredText> document = std::move(builder).finish_text();
   DRIFTLESS_RETURN_IF_ERROR(document);
-  FileText result{std::move(*document)};
-  if (!empty_page_numbers.empty()) {
-    result.warnings.push_back(fmt::format("these pages are blank or scanned, and have no text: {}",
-                                          format_page_list(empty_page_numbers)));
+  return PdfText{std::move(*document), std::move(empty_page_numbers)};
+}
+
+}  // namespace
+
+Result<FileText> read_pdf(std::string_view file_bytes) {
+  const Result<ConvertedPdf> converted = convert_to_word_boxes(file_bytes);
+  DRIFTLESS_RETURN_IF_ERROR(converted);
+  Result<PdfText> pages = read_pages(converted->xhtml);
+  DRIFTLESS_RETURN_IF_ERROR(pages);
+  FileText text{std::move(pages->document)};
+  if (converted->is_dynamic_form) {
+    if (is_form_placeholder(text.document.text)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the file is a dynamic XFA form, whose pages have no text: print it to a PDF file");
+    }
+    text.warnings.emplace_back("the file is a dynamic XFA form, and only its stored pages are read");
   }
-  return result;
+  if (converted->has_embedded_files) {
+    text.warnings.emplace_back(
+        "its attached files are not read: extract them, for example with `pdfdetach -saveall`");
+  }
+  if (const std::vector<size_t> page_numbers =
+          select_scanned_pages(file_bytes, converted->xhtml, pages->empty_page_numbers);
+      !page_numbers.empty()) {
+    text.errors.push_back(fmt::format(
+        "these pages are scans or pictures, and have no text: {}; run text recognition (OCR) on them",
+        format_page_list(page_numbers)));
+  }
+  return text;
+}
+
+Result<FileText> read_word_boxes(std::string_view xhtml) {
+  return read_pages(xhtml).map([](PdfText pages) { return FileText{std::move(pages.document)}; });
 }
 
 }  // namespace driftless
