@@ -19,11 +19,14 @@ A row ends where the drawing returns to its start on a lower line. Words that mo
 A rule that gave a number to the Latin word on its left was undone (bug 936). A late word that starts in a gap of an
 earlier row, near its left side, moves there.
 
-Still open: a value at the start or end of a line, which positions do not tell from the next column, and a line with a single expanded word.
+A value at the start or end of a line moves there if it lies on underscores, or if text that was drawn earlier spans its position, which no neighboring cell or column
+does. A first rule, which also accepted a near value below a paragraph, pulled the next cell into a cell of two lines. A single word in expanded letters is joined,
+and its line is stored in both readings ([bug 944](bug-944-letter-groups-and-forms.md)).
 
 ## Cost
 
 Of 85 public PDFs, about ten changed. Most lost fused words. Sheet music and one OCR text have another order, and one table has two cells joined.
+The rule for the ends of a line changed about 20 of 960 public PDFs. Forms gained, and sheet music, formulas and two adjacent captions have another order.
 
 ## Tests
 

@@ -22,8 +22,10 @@ with a warning. `OLEObject` has no text.
 
 ## Cost
 
-A list such as `B A D C  A B` is still fused. No real XFA form was tried.
+Poppler reports the same boxes for the list `B A D C  A B` and for expanded words, and people type `W I T N E S S E T H` with spaces. So such a line is stored in
+both readings, the less likely one among the margins, where a phrase does not continue into the next line. No real XFA form was tried.
 
 ## Tests
 
-`test_groups_of_single_letters_stay_apart`, `test_dynamic_form_with_stored_pages_is_read` and `test_settings_of_a_linked_object_are_no_text`.
+`test_groups_of_single_letters_stay_apart`, `test_letters_that_may_be_expanded_match_in_both_readings`,
+`test_dynamic_form_with_stored_pages_is_read` and `test_settings_of_a_linked_object_are_no_text`.
