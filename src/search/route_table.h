@@ -50,9 +50,10 @@ struct ShardRoute {
     return ((1U << replica_nodes.size()) - 1) & ~verified_replicas;
   }
   // Half of replica_nodes is enough, because they include a replica that is being added and cannot scan yet.
+  // A shard has none while a restored etcd lacks its placement.
   bool has_majority_without(ReplicaMask replicas) const {
     const size_t majority = std::min((replica_nodes.size() + 1) / 2, read_majority.value_or(SIZE_MAX));
-    return std::popcount(replicas) + majority <= replica_nodes.size();
+    return !replica_nodes.empty() && std::popcount(replicas) + majority <= replica_nodes.size();
   }
   // Whether the controller hears from the replicas, and none of them is verified.
   bool is_reported_unverified() const {

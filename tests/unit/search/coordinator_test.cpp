@@ -642,6 +642,21 @@ TEST_F(CoordinatorTest, expected_exclusions_cause_no_repeated_scan) {
   EXPECT_LT(outcomes.at(id).latency, 30ms);
 }
 
+TEST_F(CoordinatorTest, a_shard_without_replicas_is_excluded) {
+  for (const bool is_controller_connected : {true, false}) {
+    routes->shards[1] = {};
+    if (is_controller_connected) {
+      routes->shards[1].expected_exclusion = proto::EXCLUSION_UNREACHABLE;
+    }
+    routes->summarize_shards();
+    const SearchId id = submit({.query = "a"});
+    run_for(1s);
+    expect_exact_answer(id, {.query = "a"});
+    ASSERT_EQ(outcomes.at(id).answer->excluded.size(), 1);
+    EXPECT_EQ(outcomes.at(id).answer->excluded[0].reason, proto::EXCLUSION_UNREACHABLE);
+  }
+}
+
 TEST_F(CoordinatorTest, a_lost_node_costs_no_search_its_objective) {
   run_searches(200);
   silent_node = routes->nodes[0].address;
