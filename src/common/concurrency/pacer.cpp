@@ -94,6 +94,10 @@ void pace_thread(WorkPriority priority) {
   paced_thread.priority = thread_priority;
 }
 
+void skip_thread_pacing() {
+  paced_thread.paid_cpu_time.reset();
+}
+
 void pace_thread() {
   PacedThread& thread = paced_thread;
   if (!thread.priority) {

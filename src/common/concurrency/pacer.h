@@ -53,5 +53,7 @@ void set_deferrable_priority();
 void pace_thread();
 // The same with this priority, instead of the thread's.
 void pace_thread(WorkPriority priority);
+// Work that is exempt from pacing calls this instead, so that no later wait pays for its processor time.
+void skip_thread_pacing();
 
 }  // namespace driftless

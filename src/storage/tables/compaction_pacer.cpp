@@ -26,13 +26,27 @@ bool are_compactions_overdue(const Tables& tables) {
   return tables.find_scarce_free_bytes() || measure_compaction_backlog(tables) > kMaxPacedBacklogBytes;
 }
 
+// RocksDB stops all writes once a table has max_write_buffer_number unflushed memtables, however small.
+bool has_queued_flush(const Tables& tables) {
+  for (uint32_t index = 0; index < kTableCount; ++index) {
+    uint64_t memtable_count = 0;
+    if (!tables.get_database().GetIntProperty(tables.get_family(Table{index}),
+                                              rocksdb::DB::Properties::kNumImmutableMemTable,
+                                              &memtable_count) ||
+        memtable_count > 1) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // A flush starts at db_write_buffer_size. Single writes add half of that within seconds, and a load at once.
 bool is_flush_overdue(const Tables& tables) {
   uint64_t size_bytes = 0;
   return !tables.get_database().GetAggregatedIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables,
                                                          &size_bytes) ||
          size_bytes > tables.get_database().GetDBOptions().db_write_buffer_size * 3 / 2 ||
-         tables.find_scarce_free_bytes();
+         has_queued_flush(tables) || tables.find_scarce_free_bytes();
 }
 
 }  // namespace
@@ -50,6 +64,8 @@ bool CompactionPacer::is_paced(rocksdb::Env::IOPriority priority) const {
 void CompactionPacer::Request(int64_t /*bytes*/, rocksdb::Env::IOPriority priority) {
   if (is_paced(priority)) {
     pace_thread(WorkPriority::kDeferrable);
+  } else {
+    skip_thread_pacing();
   }
 }
 
