@@ -1,6 +1,4 @@
-# Bug 1003: a load into many shards of small nodes evicts healthy replicas
-
-This bug is open.
+# Bug 1003: a load into many shards of small nodes evicted healthy replicas
 
 ## Found by
 
@@ -13,4 +11,38 @@ stalled member. With 6 shards, or with two cores a node, all succeeded. The [loa
 
 ## Cause
 
-Not confirmed. A node admits writes by their bytes, so its one apply thread probably has a backlog beyond `apply_stall_intervals`. The new epochs then fail the pending writes.
+- A primary admitted 64 MiB of writes, whatever they cost and however slow its secondaries were. That was 20 s of work here, and it left no room for small writes.
+- Its own backpressure took a thread that started no task for 250 ms for blocked, and then admitted everything. The profile shows the training of text dictionaries on the apply thread, which every shard reaches at the same time.
+- A replica that waited 5 s for an apply thread counted as stalled. Its eviction moved the primary role, which failed the pending writes, and their repetition added load.
+
+## Fix
+
+**Only a replica that stands still is stalled.** A member reports that its entries have moved forward in its node's apply queue, which counts as progress.
+[An earlier design](write-backpressure.md) rejected that, because it also excuses a slow node. The [comparison with its peers](bug-213-slow-replica.md) now finds that one.
+
+**Large writes wait for their tickets,** in a `WriteWindow` that follows the node's throughput of the last second. The pacing of bulk writes counts the waiting ones too.
+
+| Option, none of them built | Why not |
+|---|---|
+| Only the window | All shards become slower at once, so the writes that it has just admitted can still take over 5 s. Single puts took up to 7.5 s then. |
+| Refusing a large write on arrival | Gateways would send each payload again every 100 ms. |
+| Queueing it after its ticket | Small writes to its shard would wait behind the whole queue. |
+
+## Measurements
+
+The tester's script, on a machine with a load average of 60 to 100. The runs alternated.
+
+| Build | Load, s | Epochs with a stalled member | Puts that succeeded, got a 503, got a 429 | Slowest put, s |
+|---|---|---|---|---|
+| Before | Stopped after 25; 55.5 | 103; 207 | 54, 7, 17; 135, 17, 92 | 10 |
+| After | 31.6; 40.2 | 0; 0 | 147, 0, 0; 144, 0, 0 | 6.0; 7.5 |
+
+The load at full size was not repeated.
+
+## Cost
+
+Both parts need cluster version 2. A load starts with 2 MiB a primary, and doubles that with each round trip. A shard that loses its majority can delay the large writes of other shards by 2 s, once.
+
+## Tests
+
+`tests/unit/node/write_window_test.cpp`, and `of_a_load_evicts_only_a_member_whose_apply_queue_stands_still` in the simulator.

@@ -17,9 +17,14 @@ void BulkAdmission::add_write(size_t size_bytes) {
   queued_bytes_ += size_bytes;
 }
 
+void BulkAdmission::set_unsent_bytes(size_t size_bytes) {
+  const MutexLock lock(mutex_);
+  unsent_bytes_ = size_bytes;
+}
+
 TimePoint BulkAdmission::take_turn(size_t size_bytes, TimePoint now, TimePoint latest_time) {
   const MutexLock lock(mutex_);
-  const double share = static_cast<double>(size_bytes) / static_cast<double>(queued_bytes_);
+  const double share = static_cast<double>(size_bytes) / static_cast<double>(queued_bytes_ + unsent_bytes_);
   queued_bytes_ -= size_bytes;
   return now + std::chrono::duration_cast<Duration>(share * std::min(kMaxDrainTime, latest_time - now));
 }

@@ -58,6 +58,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
                    return !resource_monitor_.has_room_for_bulk_changes() ||
                           vector_manager_.get_layout_memory_state().is_waiting_for_merge;
                  },
+             .get_resources = [this] { return resource_monitor_.get_resources(); },
              .on_snapshot_shortage =
                  [this](ShardId shard) { resource_monitor_.record_waiting_snapshot(shard); }},
             loop_, control_.get_view_store(), is_database_corrupt,
@@ -185,6 +186,11 @@ proto::MemberReport NodeInstance::collect_report() {
     *report.mutable_resources() = resource_monitor_.get_resources();
     report.mutable_resources()->set_missing_rebuild_memory_bytes(
         vector_manager_.get_layout_memory_state().missing_memory_bytes);
+    // An overloaded node has no capacity for the searches of an evicted peer.
+    if (const proto::WritePressure pressure = host_.get_write_pressure();
+        !is_overloaded || pressure != proto::WRITE_PRESSURE_LOW) {
+      report.mutable_resources()->set_write_pressure(pressure);
+    }
   }
   floor_service_.add_to_report(report);
   split_service_.add_to_report(report);

@@ -20,8 +20,7 @@ constexpr size_t kMaxShardPendingBytes = size_t{32} << 20;
 constexpr size_t kMaxPendingBytes = size_t{64} << 20;
 // What a request costs beyond its payload.
 constexpr size_t kRequestOverheadBytes = 1024;
-// Writes up to this size are batched. They do not wait for the apply queue, which admits writes singly.
-constexpr size_t kMaxSmallWriteBytes = size_t{16} << 10;
+constexpr Duration kWindowPollInterval = std::chrono::milliseconds(10);
 
 // A redacted line only gets its recorded outcome. An update that has started on its anchor would stay half
 // done, so only its steps wait for space.
@@ -61,6 +60,10 @@ Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch 
   return encode_write_payload(std::move(is_redacted ? expanded : batch));
 }
 
+bool is_copied_to_children(const ShardMap& map, ShardId shard) {
+  return map.is_pending_child(map.get_children(shard).front());
+}
+
 uint64_t get_epoch(const ReplicaDriver& driver) {
   return driver.get_replica()->get_configuration().epoch();
 }
@@ -79,11 +82,16 @@ WriteService::WriteService(ReplicaHost& host, EventLoop& loop, ChangeRunner& cha
 void WriteService::register_methods(RpcServer& server) {
   server.register_method<proto::WriteTicketRequest, proto::WriteTicket>(
       [this](const proto::WriteTicketRequest& request, Responder<proto::WriteTicket> respond) {
-        respond(issue_ticket(request));
+        if (request.size_bytes() == 0) {
+          respond(issue_ticket(request));
+        } else {
+          queue_ticket_request(request, std::move(respond));
+        }
       });
   server.register_notification<proto::WriteTicket>([this](const proto::WriteTicket& ticket) {
     if (claim_ticket(ticket)) {
       finish_ticket(ticket, [] {});
+      finish_window_write(ShardId{ticket.shard()}, TicketNumber{ticket.number()}, false);
     }
   });
   server.register_method<proto::WriteRequest, proto::WriteResponse>(
@@ -117,6 +125,48 @@ Result<proto::WriteTicket> WriteService::issue_ticket(const proto::WriteTicketRe
         to_underlying(writes.sequencer.issue_ticket(expiry_time, Clock::now() + kTicketLifetime)));
     return ticket;
   });
+}
+
+void WriteService::queue_ticket_request(const proto::WriteTicketRequest& request,
+                                        Responder<proto::WriteTicket> respond) {
+  const ShardId shard{request.shard()};
+  if (const Result<ReplicaDriver*> primary = find_primary(shard); !primary) {
+    respond(tl::unexpected(primary.error()));
+    return;
+  }
+  auto on_decided = [this, request, respond = std::move(respond)](const Status& decision) mutable {
+    Result<proto::WriteTicket> ticket = decision.and_then([&] { return issue_ticket(request); });
+    const auto number = ticket ? std::optional(TicketNumber{ticket->number()}) : std::nullopt;
+    respond(std::move(ticket));
+    return number;
+  };
+  window_.add_request({.shard = shard,
+                       .size_bytes = request.size_bytes(),
+                       .deadline = Clock::now() + std::chrono::milliseconds(request.timeout_ms()),
+                       .hold_duration = std::chrono::milliseconds(request.hold_ms()),
+                       .is_splitting = is_copied_to_children(host_.get_shard_map(), shard),
+                       .on_decided = std::move(on_decided)});
+  decide_ticket_requests();
+}
+
+void WriteService::finish_window_write(ShardId shard, TicketNumber ticket, bool is_applied) {
+  window_.finish_write(shard, ticket, is_applied, Clock::now());
+  // Issuing a ticket may log writes, and the caller may be finishing others.
+  loop_.post([this] { decide_ticket_requests(); });
+}
+
+void WriteService::decide_ticket_requests() {
+  if (const proto::NodeResources resources = host_.get_resources(); resources.disk_size_bytes() != 0) {
+    window_.set_free_disk_bytes(resources.disk_free_bytes());
+  }
+  window_.decide_requests(Clock::now());
+  bulk_admission_.set_unsent_bytes(window_.get_waiting_bytes());
+  if (window_.get_waiting_bytes() != 0 && !std::exchange(has_window_timer_, true)) {
+    loop_.post_after(kWindowPollInterval, [this] {
+      has_window_timer_ = false;
+      decide_ticket_requests();
+    });
+  }
 }
 
 bool WriteService::claim_ticket(const proto::WriteTicket& ticket) {
@@ -175,24 +225,31 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
     respond(make_error(ErrorCode::kConflict, "the write arrived after its ticket was revoked"));
     return;
   }
+  const ShardId shard{request.ticket().shard()};
+  const TicketNumber ticket_number{request.ticket().number()};
   Result<ReplicaDataPointer> data = admit_write(request);
   if (!data) {
     finish_ticket(request.ticket(), [] {});
+    finish_window_write(shard, ticket_number, false);
     respond(tl::unexpected(data.error()));
     return;
   }
-  const ShardId shard{request.ticket().shard()};
   const size_t size_bytes = compute_expanded_size(request.batch()) + kRequestOverheadBytes;
+  const bool is_small = size_bytes <= kMaxSmallWriteBytes;
   pending_bytes_ += size_bytes;
   shards_.at(shard).pending_bytes += size_bytes;
   const TimePoint start = Clock::now();
   const TimePoint deadline = start + std::chrono::milliseconds(request.timeout_ms());
 
-  auto on_applied = [this, shard, size_bytes, start, is_filter_change = request.batch().has_filter_change(),
+  auto on_applied = [this, shard, ticket_number, size_bytes, is_small, start,
+                     is_filter_change = request.batch().has_filter_change(),
                      mutation_count = list_batch_passages(request.batch()).size(),
                      respond = std::move(respond)](const WriteOutcome& outcome) mutable {
     pending_bytes_ -= size_bytes;
     shards_.at(shard).pending_bytes -= size_bytes;
+    if (!is_small) {
+      finish_window_write(shard, ticket_number, outcome.has_value());
+    }
     latency.Observe(get_elapsed_seconds(start));
     if (is_filter_change) {
       change_runner_.continue_changes(shard);
@@ -208,7 +265,6 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
       return response;
     }));
   };
-  const bool is_small = size_bytes <= kMaxSmallWriteBytes;
   auto check_write = [this, ticket = request.ticket(), deadline, is_small,
                       is_disk_full = host_.is_disk_full(shard), data = std::move(*data),
                       batch = std::move(*request.mutable_batch()),
@@ -226,6 +282,7 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
   if (is_small) {
     batcher_.submit_write(std::move(check_write));
   } else {
+    window_.start_write(shard, ticket_number, size_bytes, start);
     bulk_admission_.add_write(size_bytes);
     bulk_check_pool_.submit(
         [this, size_bytes, start, deadline, check_write = std::move(check_write)]() mutable {

@@ -4,6 +4,7 @@
 #include "common/random_id.h"
 #include "node/bulk_admission.h"
 #include "node/changes/change_runner.h"
+#include "node/write_window.h"
 #include "replica/io/write_batcher.h"
 #include "replica/replica_host.h"
 #include "replication/write_sequencer.h"
@@ -31,6 +32,9 @@ class WriteService {
   // Fails unless this node is the shard's primary.
   [[nodiscard]] Result<ReplicaDriver*> find_primary(ShardId shard) const;
   [[nodiscard]] Result<proto::WriteTicket> issue_ticket(const proto::WriteTicketRequest& request);
+  void queue_ticket_request(const proto::WriteTicketRequest& request, Responder<proto::WriteTicket> respond);
+  void finish_window_write(ShardId shard, TicketNumber ticket, bool is_applied);
+  void decide_ticket_requests();
   bool claim_ticket(const proto::WriteTicket& ticket);
   // Runs action when the earlier tickets are done. The ticket must be claimed.
   void finish_ticket(const proto::WriteTicket& ticket, Callback<void()> action);
@@ -45,6 +49,8 @@ class WriteService {
   ChangeRunner& change_runner_;
   size_t pending_bytes_ = 0;  // Of the requests that have no reply yet.
   std::map<ShardId, ShardWrites> shards_;
+  WriteWindow window_;
+  bool has_window_timer_ = false;
   BulkAdmission bulk_admission_{Pacer::get_instance()};
   ThreadPool check_pool_;
   WriteBatcher batcher_{loop_, check_pool_, {}};

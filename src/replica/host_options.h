@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "proto/control.pb.h"
 #include "replica/vectors/vector_replica.h"
 #include "replication/pause_monitor.h"
 #include "replication/replica_options.h"
@@ -29,6 +30,8 @@ struct ReplicaHostOptions {
   std::function<PauseId()> find_unconfirmed_pause;
   // Whether large changes by filter should slow down for lack of disk space or memory. Thread-safe.
   std::function<bool()> should_throttle_changes = [] { return false; };
+  // The disk's sizes are zero while they are unknown. Thread-safe.
+  std::function<proto::NodeResources()> get_resources = [] { return proto::NodeResources(); };
   // A snapshot of the shard has not fitted on the disk. Thread-safe.
   std::function<void(ShardId)> on_snapshot_shortage = [](ShardId /*shard*/) {};
 };

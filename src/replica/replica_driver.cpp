@@ -76,6 +76,8 @@ void ReplicaDriver::on_timer() {
   if (!is_stopped_ && data_ && !is_handing_over_ && environment_.view->shard_map.is_removed(shard_)) {
     remove_replica();
   } else if (is_running()) {
+    track_apply_queue();
+    replica_->set_disk_low(environment_.is_disk_low);
     replica_->on_timer();
     write_next_pack();
     poll_word_index();

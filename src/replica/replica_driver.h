@@ -47,6 +47,7 @@ struct ReplicaEnvironment {
   std::atomic<TimePoint> bulk_store_end_time{};
   ClusterViewPointer view;
   bool is_controller_connected = false;
+  bool is_disk_low = false;
   // Each is reopened only once for its text digests, or a disk that fails now and then would keep it closed.
   std::set<ShardId> reopened_shards;
   std::unique_ptr<NodeStorage> storage;
@@ -165,6 +166,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   // Applying has two stages, so that one batch is stored while the previous one is indexed.
   void store_entries(LogSlice slice);
   void index_stored_batch();
+  void track_apply_queue();
   void write_next_pack();
   void poll_word_index();
   void build_word_segment();
@@ -227,6 +229,9 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   bool is_handing_over_ = false;
   std::string logged_handover_error_;
   std::optional<StoredBatch> stored_batch_;  // Waits for the indexing of its predecessor.
+  // The number of its last task in the apply queue, and the queue's started count at the last timer.
+  uint64_t apply_task_number_ = 0;
+  uint64_t started_apply_task_count_ = 0;
   size_t storage_action_count_ = 0;
   Callback<void()> on_storage_idle_;
   // Not logged yet, because the proposal window is full. The callers bound its size.

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "common/metrics.h"
+#include "membership/node_resources.h"
 #include "replica/io/damaged_databases.h"
 #include "replica/io/replica_owner.h"
 #include "replication/configuration.h"
@@ -253,6 +254,11 @@ void ReplicaHost::run_replica_timers() {
   double primary_count = 0;
   double secondary_count = 0;
   double unapplied_count = 0;
+  write_pressure_meter_.record_sample(
+      {.log_write_duration = environment_.storage->log_writer.get_recent_group_duration(),
+       .apply_tasks_per_thread = environment_.apply_queue.get_tasks_per_thread()});
+  write_pressure_ = write_pressure_meter_.get_pressure();
+  environment_.is_disk_low = is_disk_low(get_resources());
   for (const auto& [shard, driver] : drivers_) {
     driver->on_timer();
     publish_report(*driver);

@@ -10,6 +10,7 @@
 #include "common/concurrency/mutex.h"
 #include "replica/replica_driver.h"
 #include "replication/closed_log.h"
+#include "replication/write_pressure.h"
 #include "rpc/server.h"
 
 namespace driftless {
@@ -62,6 +63,7 @@ class ReplicaHost {
            assignment->second.is_disk_full();
   }
   bool should_throttle_changes() const { return environment_.options.should_throttle_changes(); }
+  proto::NodeResources get_resources() const { return environment_.options.get_resources(); }
 
   // These three are thread-safe, and never block.
   // See MemberReport.quarantined_shards. database.corrupt must not be deleted while there are any.
@@ -70,6 +72,8 @@ class ReplicaHost {
   void collect_statuses(proto::MemberReport& report) const;
   // Thread-safe. For parse_filter_text().
   const RestrictionSource* get_restrictions() const { return environment_.options.restrictions; }
+  // Thread-safe.
+  proto::WritePressure get_write_pressure() const { return write_pressure_; }
   // Thread-safe. See ApplyQueue.
   void wait_for_apply_capacity() { environment_.apply_queue.wait_for_capacity(); }
 
@@ -122,6 +126,8 @@ class ReplicaHost {
   bool has_table_check_started_ = false;
   std::optional<Error> table_damage_;
   std::vector<std::shared_ptr<ReplicaDriver>> drivers_with_actions_;
+  WritePressureMeter write_pressure_meter_;
+  std::atomic<proto::WritePressure> write_pressure_ = proto::WRITE_PRESSURE_MODERATE;
 
   mutable Mutex published_mutex_;
   std::map<ShardId, PublishedReplica> published_ GUARDED_BY(published_mutex_);

@@ -1,6 +1,7 @@
 // The parts of ReplicaDriver that run on worker threads. A failed action never completes: the node restarts.
 #include <spdlog/spdlog.h>
 
+#include "common/cluster_version.h"
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "replica/io/replica_owner.h"
@@ -199,7 +200,7 @@ void ReplicaDriver::store_entries(LogSlice slice) {
       index_stored_batch();
     };
   };
-  environment_.apply_queue.submit(create_storage_action(std::move(store)));
+  apply_task_number_ = environment_.apply_queue.submit(create_storage_action(std::move(store)));
 }
 
 void ReplicaDriver::index_stored_batch() {
@@ -231,7 +232,18 @@ void ReplicaDriver::index_stored_batch() {
       index_stored_batch();
     };
   };
-  environment_.apply_queue.submit(create_storage_action(std::move(index_batch)));
+  apply_task_number_ = environment_.apply_queue.submit(create_storage_action(std::move(index_batch)));
+}
+
+void ReplicaDriver::track_apply_queue() {
+  const uint64_t started_count = environment_.apply_queue.get_started_count();
+  // The replica's last task may have started since the last timer. If that one hangs, no further call
+  // follows.
+  const uint64_t previous_count = std::exchange(started_apply_task_count_, started_count);
+  if (previous_count < std::min(started_count, apply_task_number_) &&
+      has_cluster_version(ClusterVersion::kRelease040)) {
+    replica_->on_apply_queue_advanced();
+  }
 }
 
 void ReplicaDriver::purge_superseded_versions() {

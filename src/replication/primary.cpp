@@ -69,6 +69,9 @@ void Primary::receive_response(const std::string& sender_node, const proto::Repl
     member->log_wait_intervals = 0;
     member->apply_wait_intervals = 0;
   }
+  if (response.has_apply_queue_advanced()) {
+    member->apply_wait_intervals = 0;
+  }
   if (member->is_installing_snapshot && !response.is_installing_snapshot()) {
     restart_stream(*member, log_.get_last_position());
   }
@@ -96,6 +99,14 @@ void Primary::update_own_progress(LogPosition applied_position, LogPosition sync
   for (auto& member : members_) {
     if (member.is_self) {
       record_progress(member, log_.get_durable_position(), applied_position, synced_position);
+    }
+  }
+}
+
+void Primary::on_own_apply_queue_advanced() {
+  for (auto& member : members_) {
+    if (member.is_self) {
+      member.apply_wait_intervals = 0;
     }
   }
 }
@@ -235,7 +246,7 @@ LogPosition Primary::compute_trimmable_position() const {
   for (const auto& member : members_) {
     if (member.durable_position < position) {
       const size_t limit_bytes =
-          options_.max_retained_bytes * (is_stalled(member) ? 1 : kCatchUpRetentionFactor);
+          options_.max_retained_bytes * (is_stalled(member) || is_disk_low_ ? 1 : kCatchUpRetentionFactor);
       position = std::min(position, std::max(member.durable_position,
                                              log_.find_suffix_start(published_position, limit_bytes)));
     }

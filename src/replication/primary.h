@@ -20,6 +20,9 @@ class Primary {
   // message must hold an AppendResponse of this epoch.
   void receive_response(const std::string& sender_node, const proto::ReplicationMessage& message);
   void update_own_progress(LogPosition applied_position, LogPosition synced_position);
+  // See Replica for these two.
+  void on_own_apply_queue_advanced();
+  void set_disk_low(bool is_disk_low) { is_disk_low_ = is_disk_low; }
   void on_timer();
   // Adds append requests, with only their receiver and body set.
   void collect_requests(ReplicaActions& actions);
@@ -93,6 +96,7 @@ class Primary {
   const ReadQuorum& quorum_;
   const ReplicaOptions& options_;
   LogPosition no_op_position_;
+  bool is_disk_low_ = false;
   // Includes the primary itself.
   std::vector<Member> members_;
 };

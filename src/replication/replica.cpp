@@ -157,6 +157,20 @@ class Replica::State {
 
   void set_unconfirmed_pause(PauseId pause) { quorum_.set_unconfirmed_pause(pause); }
 
+  void set_disk_low(bool is_disk_low) {
+    if (primary_) {
+      primary_->set_disk_low(is_disk_low);
+    }
+  }
+
+  void on_apply_queue_advanced() {
+    if (primary_) {
+      primary_->on_own_apply_queue_advanced();
+    } else if (secondary_) {
+      secondary_->on_apply_queue_advanced();
+    }
+  }
+
   void on_log_written() { log_.on_written(); }
   void on_log_read(LogSlice slice) { log_.on_read(std::move(slice)); }
 
@@ -545,6 +559,14 @@ tl::expected<UnstableSuffix, FenceReason> Replica::get_unstable_suffix(Epoch flo
 
 void Replica::set_unconfirmed_pause(PauseId pause) {
   state_->set_unconfirmed_pause(pause);
+}
+
+void Replica::set_disk_low(bool is_disk_low) {
+  state_->set_disk_low(is_disk_low);
+}
+
+void Replica::on_apply_queue_advanced() {
+  state_->on_apply_queue_advanced();
 }
 
 void Replica::on_log_written() {

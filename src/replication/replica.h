@@ -81,6 +81,12 @@ class Replica {
   // See ReadQuorum::set_unconfirmed_pause.
   void set_unconfirmed_pause(PauseId pause);
 
+  // The log then keeps no more for a member that catches up than for one that is down.
+  void set_disk_low(bool is_disk_low);
+  // The replica's apply has moved forward in a queue that it shares with others, so it is busy and not
+  // stalled.
+  void on_apply_queue_advanced();
+
   // Completions of the storage actions.
   void on_log_written();
   void on_log_read(LogSlice slice);

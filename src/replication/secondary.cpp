@@ -88,6 +88,7 @@ std::optional<proto::AppendResponse> Secondary::take_response(LogPosition synced
   response.set_applied_position(to_underlying(applied_position));
   response.set_synced_position(to_underlying(synced_position));
   response.set_visible_position(to_underlying(visible_position));
+  response.set_has_apply_queue_advanced(std::exchange(has_apply_queue_advanced_, false));
   if (rejection_) {
     *response.mutable_rejection() = *std::exchange(rejection_, std::nullopt);
   }

@@ -18,6 +18,8 @@ class Secondary {
   [[nodiscard]] bool receive_request(proto::ReplicationMessage& message);
 
   void request_response() { is_response_due_ = true; }
+  // Causes no response, because the primary probes a silent member.
+  void on_apply_queue_advanced() { has_apply_queue_advanced_ = true; }
   // Returns a response if one was requested, or if a position has advanced since the last one.
   std::optional<proto::AppendResponse> take_response(LogPosition synced_position,
                                                      LogPosition applied_position,
@@ -37,6 +39,7 @@ class Secondary {
   LogPosition trimmable_position_{};
 
   bool is_response_due_ = false;
+  bool has_apply_queue_advanced_ = false;  // Since the last response.
   std::optional<proto::AppendRejection> rejection_;
   // The values in the last response.
   LogPosition reported_durable_position_{};

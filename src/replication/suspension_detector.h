@@ -29,8 +29,9 @@ class SuspensionDetector {
   bool is_slow() const { return is_slow_; }
 
  private:
-  // Shorter suspensions delay a write by less than an eviction would cost the searches.
-  static constexpr Duration kMinSuspensionGap = std::chrono::milliseconds(200);
+  // Shorter suspensions delay a write by less than an eviction would cost the searches. It exceeds the period
+  // of a processor quota, which a load reaches on every node.
+  static constexpr Duration kMinSuspensionGap = std::chrono::milliseconds(125);
   // The failure timeout covers a single long suspension, which therefore never reaches kSlowLevel.
   static constexpr Duration kMaxCountedSuspension = std::chrono::seconds(1);
   static constexpr Duration kSlowLevel = std::chrono::milliseconds(2500);

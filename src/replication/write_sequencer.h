@@ -18,6 +18,9 @@ enum class TicketNumber : uint64_t {};
 // bounds how long a write can follow the gateway's last check of its API key.
 inline constexpr Duration kTicketLifetime = std::chrono::seconds(10);
 
+// Writes up to this size are batched, and wait neither for the WriteWindow nor for the apply queue.
+inline constexpr size_t kMaxSmallWriteBytes = size_t{16} << 10;
+
 // Does no I/O and reads no clock. Not thread-safe.
 class WriteSequencer {
  public:

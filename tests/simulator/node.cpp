@@ -116,6 +116,10 @@ void Node::schedule_timer(uint64_t start_count, uint64_t timer_interval_count) {
     run_task([=, this] {
       process_->pauses.find_unconfirmed_pause(get_time_point());
       if (process_->replica) {
+        if (const ReplicaStatus status = process_->replica->get_status();
+            is_apply_queue_shared_ && status.applying_position > status.applied_position) {
+          process_->replica->on_apply_queue_advanced();
+        }
         process_->replica->on_timer();
         run_repair_step();
       }

@@ -53,6 +53,8 @@ class Node {
   void set_max_disk_delay(SimulatedTime delay) { max_disk_delay_ = delay; }
   void set_min_sync_delay(SimulatedTime delay) { min_sync_delay_ = delay; }
   void set_min_apply_delay(SimulatedTime delay) { min_apply_delay_ = delay; }
+  // Whether an apply spends min_apply_delay behind the tasks of other shards, instead of in a blocked thread.
+  void set_apply_queue_shared(bool is_shared) { is_apply_queue_shared_ = is_shared; }
   void set_min_snapshot_duration(SimulatedTime duration) { min_snapshot_duration_ = duration; }
   void set_sync_blocked(bool is_blocked) { is_sync_blocked_ = is_blocked; }
   void set_repair_suspended(bool is_suspended) { is_repair_suspended_ = is_suspended; }
@@ -123,6 +125,7 @@ class Node {
   SimulatedTime min_sync_delay_{};
   SimulatedTime min_apply_delay_{};
   SimulatedTime min_snapshot_duration_{};
+  bool is_apply_queue_shared_ = false;
   bool is_sync_blocked_ = false;
   bool is_repair_suspended_ = false;
   std::unique_ptr<Process> process_;

@@ -13,6 +13,7 @@
 #include "controller/planning/repair_grants.h"
 #include "controller/planning/replica_health.h"
 #include "controller/planning/shard_splits.h"
+#include "controller/planning/slow_members.h"
 #include "controller/planning/upgrade_plan.h"
 #include "membership/cluster_view.h"
 
@@ -94,6 +95,7 @@ void Coordinator::advance_time(Duration elapsed, uint64_t unix_time_ms) {
     track_stalled_replicas(model_, elapsed, options_.rebuild_timeout);
     std::set<ShardId> changed_shards = track_unreachable_nodes(model_, elapsed);
     changed_shards.merge(track_hung_disks(model_, elapsed));
+    changed_shards.merge(track_slow_writes(model_, elapsed));
     for (const ShardId shard : changed_shards) {
       handle_shard_change(shard);
     }

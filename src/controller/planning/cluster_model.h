@@ -59,6 +59,12 @@ struct MemberState {
   bool has_hung_disk = false;
   Duration hung_disk_end_time{};
 
+  // Whether writes wait for this node alone, and until which observed time, or else for how long the reports
+  // have shown that. See slow_members.h.
+  bool has_slow_writes = false;
+  Duration slow_writes_end_time{};
+  Duration slow_writes_duration{};
+
   // A dead node's last reports are kept, but not used.
   std::map<ShardId, proto::ReplicaStatus> replicas;
   proto::EmbedderReport embedder;

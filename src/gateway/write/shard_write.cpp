@@ -16,6 +16,7 @@
 #include "replication/batch_passages.h"
 #include "replication/document_field.h"
 #include "replication/write_condition.h"
+#include "replication/write_sequencer.h"
 #include "rpc/stream.h"
 
 namespace driftless {
@@ -329,6 +330,11 @@ class ShardWrite {
     proto::WriteTicketRequest request;
     request.set_shard(to_underlying(shard_));
     request.set_hold_ms(ticket_hold_.count());
+    if (const size_t size_bytes = compute_expanded_size(request_.batch());
+        size_bytes > kMaxSmallWriteBytes && has_cluster_version(ClusterVersion::kRelease040)) {
+      request.set_size_bytes(size_bytes);
+      request.set_timeout_ms(std::max(deadline_ - Clock::now(), Duration::zero()) / milliseconds(1));
+    }
     primary_address_ = candidates_.front();
     const Result<proto::WriteTicket> first_reply =
         co_await call_primary<proto::WriteTicket>(request, deadline_);
@@ -338,6 +344,7 @@ class ShardWrite {
     for (size_t index = 1; index < candidates_.size(); ++index) {
       primary_address_ = candidates_[index];
       const TimePoint deadline = std::min(deadline_, Clock::now() + kCandidateTimeout);
+      request.clear_timeout_ms();  // The request must not wait for the candidate's window.
       const Result<proto::WriteTicket> ticket = co_await call_primary<proto::WriteTicket>(request, deadline);
       if (ticket) {
         co_return ticket;

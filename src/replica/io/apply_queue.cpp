@@ -17,11 +17,12 @@ void set_write_priority() {
 }
 
 ApplyQueue::ApplyQueue(size_t thread_count, Duration stall_timeout)
-    : max_queued_count_(kMaxQueuedTasksPerThread * thread_count),
+    : thread_count_(thread_count),
       stall_timeout_(stall_timeout),
       pool_("apply", thread_count, set_write_priority) {}
 
-void ApplyQueue::submit(Callback<void()> task) {
+uint64_t ApplyQueue::submit(Callback<void()> task) {
+  uint64_t task_number = 0;
   {
     const MutexLock lock(mutex_);
     if (submitted_count_++ == started_count_) {
@@ -29,12 +30,25 @@ void ApplyQueue::submit(Callback<void()> task) {
     } else if (has_backlog()) {
       backlog_expiry_time_ = Clock::now() + kBacklogRetention;
     }
+    task_number = submitted_count_;
   }
   pool_.submit([this, yield_deadline = Clock::now() + kMaxYieldAge, task = std::move(task)]() mutable {
     record_start();
     set_yield_deadline(yield_deadline);
     task();
+    ++finished_count_;
   });
+  return task_number;
+}
+
+uint64_t ApplyQueue::get_started_count() const {
+  const MutexLock lock(mutex_);
+  return started_count_;
+}
+
+double ApplyQueue::get_tasks_per_thread() const {
+  const MutexLock lock(mutex_);
+  return static_cast<double>(submitted_count_ - finished_count_) / static_cast<double>(thread_count_);
 }
 
 void ApplyQueue::record_start() {
@@ -55,7 +69,7 @@ void ApplyQueue::wait_for_capacity() {
 }
 
 bool ApplyQueue::has_backlog() const {
-  return submitted_count_ - started_count_ > max_queued_count_;
+  return submitted_count_ - started_count_ > kMaxQueuedTasksPerThread * thread_count_;
 }
 
 bool ApplyQueue::has_recent_backlog() const {

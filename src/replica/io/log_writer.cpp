@@ -15,6 +15,11 @@ void LogWriter::submit(Callback<Status()> write, Callback<void()> on_durable) {
   tasks_.push_back({std::move(write), std::move(on_durable)});
 }
 
+Duration LogWriter::get_recent_group_duration() const {
+  constexpr Duration kMaxGroupAge = std::chrono::seconds(2);
+  return Clock::now() < group_end_time_.load() + kMaxGroupAge ? group_duration_.load() : Duration::zero();
+}
+
 void LogWriter::commit_group() {
   static prometheus::Histogram& sync_latency =
       get_latency_histogram("node_log_sync_seconds", "Duration of the fsync of one group of log writes");
@@ -23,6 +28,7 @@ void LogWriter::commit_group() {
     const MutexLock lock(mutex_);
     group.swap(tasks_);
   }
+  const TimePoint group_start_time = Clock::now();
   for (Task& task : group) {
     has_failed_ = has_failed_ || !task.write();
   }
@@ -36,6 +42,8 @@ void LogWriter::commit_group() {
   if (has_failed_) {
     return;
   }
+  group_end_time_ = Clock::now();
+  group_duration_ = group_end_time_.load() - group_start_time;
   for (Task& task : group) {
     task.on_durable();
   }

@@ -1,6 +1,7 @@
 // Group commit: the log writes of all replicas of a node share one thread and its fsyncs.
 #pragma once
 
+#include <atomic>
 #include <vector>
 
 #include "common/concurrency/mutex.h"
@@ -18,6 +19,8 @@ class LogWriter {
   // If on_durable is not null, it runs on the writer's thread after an fsync that covers the write. After
   // any failure, which the database reports to its handler, nothing more is written or confirmed.
   void submit(Callback<Status()> write, Callback<void()> on_durable);
+  // Returns how long the last synced group took, or zero if it ended more than two seconds ago.
+  Duration get_recent_group_duration() const;
   void stop() { thread_.stop(); }
 
  private:
@@ -29,6 +32,8 @@ class LogWriter {
 
   Database& database_;
   bool has_failed_ = false;  // Used by the writer's thread only.
+  std::atomic<Duration> group_duration_{};
+  std::atomic<TimePoint> group_end_time_{};
   Mutex mutex_;
   std::vector<Task> tasks_ GUARDED_BY(mutex_);
   ThreadPool thread_{"log-writer", 1};
