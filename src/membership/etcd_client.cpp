@@ -14,8 +14,14 @@ using namespace std::chrono_literals;
 
 // For this long, other endpoints are preferred to one that has not responded.
 constexpr Duration kSilenceRetention = 5s;
-// With values of up to 16 KiB, a page stays below 4 MiB.
-constexpr int64_t kPageEntryCount = 200;
+// etcd limits a page by its entries, which have up to 256 KiB, and some versions refuse a reply above 4 MiB.
+constexpr int64_t kFirstPageEntryCount = 8;
+constexpr int64_t kMaxPageEntryCount = 256;
+// Only a page within both of these is followed by a larger one.
+constexpr size_t kMaxSmallEtcdPageBytes = size_t{1} << 20;
+constexpr Duration kMaxQuickPageDuration = EtcdClient::kWriteTimeout / 4;
+// Divides the number of entries when a page is repeated.
+constexpr int64_t kPageReductionFactor = 16;
 
 std::string encode_bytes(std::string_view bytes) {
   return absl::Base64Escape({bytes.data(), bytes.size()});
@@ -173,13 +179,25 @@ Result<std::optional<EtcdEntry>> EtcdClient::get_entry(std::string_view key) {
 Result<std::vector<EtcdEntry>> EtcdClient::list_entries(std::string_view prefix) {
   std::string range_end(prefix);
   ++range_end.back();
-  json::object request{
-      {"key", encode_bytes(prefix)}, {"range_end", encode_bytes(range_end)}, {"limit", kPageEntryCount}};
+  json::object request{{"key", encode_bytes(prefix)}, {"range_end", encode_bytes(range_end)}};
   std::vector<EtcdEntry> entries;
-  while (true) {
+  for (int64_t entry_count = kFirstPageEntryCount;;) {
+    request["limit"] = entry_count;
+    const TimePoint start_time = Clock::now();
     const auto reply = post("/v3/kv/range", request, kWriteTimeout);
+    if (!reply && entry_count > 1) {
+      entry_count = std::max<int64_t>(1, entry_count / kPageReductionFactor);
+      continue;
+    }
     auto page = reply.and_then(read_entries);
     DRIFTLESS_RETURN_IF_ERROR(page);
+    size_t page_bytes = 0;
+    for (const EtcdEntry& entry : *page) {
+      page_bytes += entry.value.size();
+    }
+    if (page_bytes <= kMaxSmallEtcdPageBytes && Clock::now() - start_time <= kMaxQuickPageDuration) {
+      entry_count = std::min(2 * entry_count, kMaxPageEntryCount);
+    }
     std::ranges::move(*page, std::back_inserter(entries));
     if (page->empty() || !read_flag(*reply, "/more")) {
       return entries;

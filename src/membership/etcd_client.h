@@ -49,8 +49,8 @@ struct EtcdUser {
 };
 
 // Thread-safe. Every call blocks, and reads are linearizable. A call that etcd refuses for its token is
-// repeated after a login. Nothing else is retried: a failure makes the next call use the next endpoint, and
-// endpoints that have recently failed to respond come last.
+// repeated after a login, and a page of a list with fewer entries. Nothing else is retried: a failure makes
+// the next call use the next endpoint, and endpoints that have recently failed to respond come last.
 class EtcdClient {
  public:
   // Short, so that a paused member is left before the controller's lease expires.
@@ -66,8 +66,8 @@ class EtcdClient {
 
   [[nodiscard]] Result<std::optional<EtcdEntry>> get_entry(std::string_view key);
 
-  // Returns the entries under prefix as of one revision, in key order. It reads them in pages, because the
-  // gateway of some versions refuses a reply above 4 MiB. prefix must not be empty or end in 0xff.
+  // Returns the entries under prefix as of one revision, in key order. It reads them in pages, whose size
+  // follows that of the entries and the speed of the link. prefix must not be empty or end in 0xff.
   [[nodiscard]] Result<std::vector<EtcdEntry>> list_entries(std::string_view prefix);
 
   // Returns the revision of the written keys. kConflict means that a condition was false and nothing was

@@ -82,6 +82,22 @@ TEST_F(EtcdClientTest, lists_page_of_largest_api_keys_beyond_four_mebibytes) {
   EXPECT_EQ(entries->size(), 18);
 }
 
+TEST_F(EtcdClientTest, repeats_failed_page_with_fewer_entries) {
+  ASSERT_TRUE(etcd->commit(make_writes("p/", 100, 10)));
+  EventLoop loop("failing-member");
+  std::atomic<int> failure_count = 0;
+  HttpServer failing_member({&loop}, [&](const HttpRequest&) {
+    ++failure_count;
+    return make_ready_task(HttpResponse{.status = 429, .body = R"({"error":"message larger than max"})"});
+  });
+  const std::string failing_url = "http://" + failing_member.listen("127.0.0.1:0").value();
+  const auto client = EtcdClient::create(server.get_loop(), {failing_url, server.get_url()}).value();
+  EXPECT_EQ(client->list_entries("p/").value().size(), 100);
+  EXPECT_FALSE(EtcdClient::create(server.get_loop(), {failing_url}).value()->list_entries("p/"));
+  EXPECT_EQ(failure_count, 3);
+  loop.stop();
+}
+
 TEST_F(EtcdClientTest, keeps_revisions_through_compaction_and_restart) {
   const EtcdRevision old_revision = etcd->commit({{}, {{"old", "1"}}}).value();
   const EtcdRevision new_revision = etcd->commit({{}, {{"new", "1"}}}).value();
