@@ -66,7 +66,9 @@ NamedWall::NamedWall(proto::WallRecord record, bool is_widened)
 bool NamedWall::excludes_viewer(const Viewer& viewer) const {
   const bool is_listed = std::ranges::any_of(viewer.principals, [&](const std::string& principal) {
     return (denies_group_ && principal == kUnknownGroupPrincipal) ||
-           std::binary_search(record_.principals().begin(), record_.principals().end(), principal);
+           std::binary_search(
+               record_.principals().begin(), record_.principals().end(),
+               record_.is_allow_only() ? std::string_view(principal) : remove_alias_mark(principal));
   });
   return record_.is_allow_only() ? !is_listed && !viewer.is_admin : is_listed;
 }

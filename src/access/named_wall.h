@@ -16,7 +16,7 @@ template <typename Principals>
 uint64_t compute_principal_mask(const Principals& principals) {
   uint64_t mask = 0;
   for (const std::string_view principal : principals) {
-    mask |= uint64_t{1} << (hash_bytes(principal) % 64);
+    mask |= uint64_t{1} << (hash_bytes(remove_alias_mark(principal)) % 64);
   }
   return mask;
 }

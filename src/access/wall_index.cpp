@@ -171,14 +171,19 @@ std::vector<const proto::WallRecord*> WallIndex::list_active_records() const {
   return records;
 }
 
+const WallIndex::PrincipalWalls* WallIndex::find_principal_walls(const std::string& principal) const {
+  return principal.starts_with(kAliasMark) ? principals_.find_value(std::string(remove_alias_mark(principal)))
+                                           : principals_.find_value(principal);
+}
+
 bool WallIndex::may_exclude_viewer(const Viewer& viewer) const {
   bool is_allowed_everywhere = viewer.is_admin || allow_only_count_ == 0;
   for (const std::string& principal : viewer.principals) {
-    if (const PrincipalWalls* walls = principals_.find_value(principal)) {
+    if (const PrincipalWalls* walls = find_principal_walls(principal)) {
       if (walls->deny_count != 0) {
         return true;
       }
-      is_allowed_everywhere |= walls->allow_count == allow_only_count_;
+      is_allowed_everywhere |= walls->allow_count == allow_only_count_ && !principal.starts_with(kAliasMark);
     }
   }
   return !is_allowed_everywhere;
@@ -192,7 +197,7 @@ std::vector<const NamedWall*> WallIndex::list_unanchored_walls(const Viewer& vie
   std::ranges::copy_if(unanchored_allow_only_walls_, std::back_inserter(walls),
                        [&](const NamedWall* wall) { return wall->excludes_viewer(viewer); });
   for (const std::string& principal : viewer.principals) {
-    if (const PrincipalWalls* listed = principals_.find_value(principal)) {
+    if (const PrincipalWalls* listed = find_principal_walls(principal)) {
       walls.insert(walls.end(), listed->unanchored_denials.begin(), listed->unanchored_denials.end());
     }
   }

@@ -37,6 +37,11 @@ class WallIndex {
   const NamedWall* find_record(const std::string& name) const;
   void visit_records(absl::FunctionRef<void(const NamedWall&)> visit,
                      const WallIndex* skipped = nullptr) const;
+  // Returns zero without a record.
+  uint64_t get_revision(const std::string& name) const {
+    const NamedWall* wall = find_record(name);
+    return wall == nullptr ? 0 : wall->get_record().revision();
+  }
   // By name.
   std::vector<const proto::WallRecord*> list_active_records() const;
   // With the number of conditions on each.
@@ -79,6 +84,8 @@ class WallIndex {
     std::vector<const NamedWall*> unanchored_denials;
   };
 
+  // principal is an element of Viewer::principals. Returns null if no wall lists it.
+  const PrincipalWalls* find_principal_walls(const std::string& principal) const;
   const Condition* choose_anchor(const Filter& filter) const;
   // change is 1 to add the wall, and -1 to remove it.
   void update_entries(const IndexedWall& indexed, int change);

@@ -36,6 +36,7 @@ std::vector<EventLoop*> select_http_loops(const std::vector<std::unique_ptr<Even
 AccessOptions make_access_options(const GatewayOptions& options, std::vector<EventLoop*> http_loops) {
   const auto address = split_address(options.http_address);
   return {.audit_directory = options.data_directory / "audit",
+          .provider_file = options.data_directory / "oidc-keys",
           .http_loops = std::move(http_loops),
           .uses_tls = options.http_tls != nullptr,
           .listens_on_loopback = address && is_loopback_host(address->host),

@@ -52,6 +52,21 @@ Result<std::string> fetch_document(const std::string& url, const std::string& ca
   return body;
 }
 
+std::string find_string_member(const boost::json::value& document, std::string_view name) {
+  const boost::json::value* member = document.is_object() ? document.get_object().if_contains(name) : nullptr;
+  return std::string(member != nullptr && member->is_string() ? member->get_string().subview() : "");
+}
+
+Result<boost::json::value> parse_configuration(std::string_view text, const std::string& issuer) {
+  boost::json::value configuration = parse_json(text).value_or(nullptr);
+  if (const std::string own_issuer = find_string_member(configuration, "issuer"); own_issuer != issuer) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the provider calls itself \"{}\", but --oidc-issuer is \"{}\"",
+                      abbreviate_text(own_issuer, 200), issuer);
+  }
+  return configuration;
+}
+
 std::shared_ptr<const KeyGrant> make_user_grant(const TokenClaims& claims, const OidcOptions& options) {
   const auto is_member = [&](const std::vector<std::string>& groups) {
     return std::ranges::find_first_of(claims.groups, groups) != claims.groups.end();
@@ -66,6 +81,9 @@ std::shared_ptr<const KeyGrant> make_user_grant(const TokenClaims& claims, const
   }
   const auto viewer = std::make_shared<Viewer>(
       Viewer{{std::string(kUserPrincipal) + claims.subject}, role == proto::KEY_ROLE_ADMIN});
+  for (const std::string& alias : claims.aliases) {
+    viewer->principals.push_back(fmt::format("{}{}{}", kAliasMark, kUserPrincipal, alias));
+  }
   for (const std::string& group : claims.groups) {
     // No wall can name the others.
     if (std::string principal = std::string(kGroupPrincipal) + group; validate_principal(principal)) {
@@ -92,8 +110,9 @@ Status check_provider_url(const std::string& url) {
   return {};
 }
 
-IdentityProvider::IdentityProvider(OidcOptions options)
+IdentityProvider::IdentityProvider(OidcOptions options, std::unique_ptr<ProviderDocumentStore> store)
     : options_(std::move(options)),
+      store_(std::move(store)),
       last_fetch_(make_error(ErrorCode::kUnavailable, "the gateway has not reached the OIDC provider yet")),
       thread_(&IdentityProvider::follow_keys, this) {}
 
@@ -162,35 +181,44 @@ Status IdentityProvider::fetch_keys() {
   const Result<std::string> text = fetch_document(
       std::string(absl::StripSuffix(issuer, "/")) + "/.well-known/openid-configuration", options_.ca_file);
   DRIFTLESS_RETURN_IF_ERROR(text);
-  const boost::json::value configuration = parse_json(*text).value_or(nullptr);
-  const auto get_member = [&](std::string_view name) {
-    const boost::json::value* member =
-        configuration.is_object() ? configuration.get_object().if_contains(name) : nullptr;
-    return std::string(member != nullptr && member->is_string() ? member->get_string().subview() : "");
-  };
-  if (get_member("issuer") != issuer) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the provider calls itself \"{}\", but --oidc-issuer is \"{}\"",
-                      abbreviate_text(get_member("issuer"), 200), issuer);
-  }
-  const Result<std::string> key_set = fetch_document(get_member("jwks_uri"), options_.ca_file);
-  const Result<std::shared_ptr<const SigningKeys>> keys = key_set.and_then(SigningKeys::parse);
+  const Result<std::string> key_set =
+      parse_configuration(*text, issuer).and_then([&](const boost::json::value& configuration) {
+        return fetch_document(find_string_member(configuration, "jwks_uri"), options_.ca_file);
+      });
+  DRIFTLESS_RETURN_IF_ERROR(key_set);
+  const ProviderDocuments documents{*text, *key_set};
+  return install_documents(documents).map([&] { store_->save_documents(documents); });
+}
+
+Status IdentityProvider::install_documents(const ProviderDocuments& documents) {
+  const Result<boost::json::value> configuration =
+      parse_configuration(documents.configuration, options_.rules.issuer);
+  DRIFTLESS_RETURN_IF_ERROR(configuration);
+  const Result<std::shared_ptr<const SigningKeys>> keys = SigningKeys::parse(documents.key_set);
   DRIFTLESS_RETURN_IF_ERROR(keys);
   const auto get_endpoint = [&](std::string_view name) {
-    return check_provider_url(get_member(name)) ? get_member(name) : "";
+    const std::string url = find_string_member(*configuration, name);
+    return check_provider_url(url) ? url : "";
   };
   const MutexLock lock(mutex_);
   endpoints_ = {get_endpoint("authorization_endpoint"), get_endpoint("token_endpoint")};
-  if (std::exchange(key_set_, *key_set) != *key_set) {
+  if (std::exchange(key_set_, documents.key_set) != documents.key_set) {
     keys_ = *keys;
     verified_tokens_.clear();
   }
   return {};
 }
 
+void IdentityProvider::install_stored_documents() {
+  if (const std::optional<ProviderDocuments> documents = store_->load_documents();
+      documents && install_documents(*documents)) {
+    spdlog::warn("using the stored keys of the OIDC provider until it answers");
+  }
+}
+
 void IdentityProvider::follow_keys() {
   MutexLock lock(mutex_);
-  for (bool is_last_round = false; !is_last_round;) {
+  for (bool is_first_round = true, is_last_round = false; !is_last_round;) {
     is_last_round = is_stopped_;
     std::vector<Callback<void()>> waiters = std::exchange(waiters_, {});
     const size_t skipped_waiter_count = skipped_waiter_count_;
@@ -202,6 +230,9 @@ void IdentityProvider::follow_keys() {
     });
     if (!status && (previous || previous.error().message.size() != status.error().message.size())) {
       spdlog::warn("{}", make_printable(status.error().message));
+    }
+    if (std::exchange(is_first_round, false) && !status) {
+      install_stored_documents();
     }
     lock.lock();
     last_fetch_ = status;

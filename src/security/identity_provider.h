@@ -20,15 +20,33 @@ struct ProviderEndpoints {
   std::string token_url;
 };
 
+// What one fetch reads from a provider.
+struct ProviderDocuments {
+  std::string configuration;
+  std::string key_set;
+
+  bool operator==(const ProviderDocuments&) const = default;
+};
+
+// Keeps the documents for a later process. Only the provider's thread calls it.
+class ProviderDocumentStore {
+ public:
+  virtual ~ProviderDocumentStore() = default;
+
+  virtual void save_documents(const ProviderDocuments& documents) = 0;
+  // Returns nothing if they are missing, damaged or too old.
+  virtual std::optional<ProviderDocuments> load_documents() = 0;
+};
+
 // A thread fetches the keys every minute, and after request_keys(). If it fails, the earlier keys stay in
-// use. Thread-safe.
+// use. If the first fetch fails, those are the stored ones. Thread-safe.
 class IdentityProvider {
  public:
-  explicit IdentityProvider(OidcOptions options);
+  IdentityProvider(OidcOptions options, std::unique_ptr<ProviderDocumentStore> store);
   ~IdentityProvider() { stop(); }
 
   const OidcOptions& get_options() const { return options_; }
-  // Fails with kUnavailable until the first fetch has succeeded.
+  // Fails with kUnavailable until it has keys.
   [[nodiscard]] Result<ProviderEndpoints> get_endpoints() const;
 
   // The grant's name is the user's principal. Fails with kNotFound if other keys may verify the token.
@@ -50,8 +68,11 @@ class IdentityProvider {
 
   void follow_keys();
   Status fetch_keys();
+  Status install_documents(const ProviderDocuments& documents);
+  void install_stored_documents();
 
   const OidcOptions options_;
+  const std::unique_ptr<ProviderDocumentStore> store_;
   std::string key_set_;  // Used by thread_.
 
   mutable Mutex mutex_;

@@ -16,6 +16,9 @@ using SystemClock = std::chrono::system_clock;
 // With `none` anyone could sign, and with HMAC anyone who has the public key.
 constexpr std::array<std::string_view, 9> kAlgorithms{"RS256", "RS384", "RS512", "PS256", "PS384",
                                                       "PS512", "ES256", "ES384", "ES512"};
+// In Okta's access token, `sub` is the login and `uid` the user's ID. In its ID token, `sub` is that ID, and
+// `preferred_username` the login. In Microsoft Entra's tokens, only `oid` is the same for all clients.
+constexpr std::array<std::string_view, 4> kAliasClaims{"uid", "oid", "preferred_username", "email"};
 constexpr size_t kMinRsaBits = 2048;
 // The provider's clock may be ahead of this one.
 constexpr double kMaxClockSkewSeconds = 60;
@@ -60,6 +63,17 @@ Result<std::vector<std::string>> parse_groups(json::object& claims, const std::s
   return groups;
 }
 
+std::vector<std::string> list_aliases(json::object& claims, std::string_view subject) {
+  std::vector<std::string> aliases;
+  for (const std::string_view claim_name : kAliasClaims) {
+    if (const std::string alias(get_string(claims[claim_name]));
+        alias != subject && validate_principal(std::string(kUserPrincipal) + alias)) {
+      aliases.push_back(alias);
+    }
+  }
+  return aliases;
+}
+
 Result<TokenClaims> parse_claims(std::string_view payload, const TokenRules& rules,
                                  SystemClock::time_point now) {
   json::value document = parse_json(payload).value_or(nullptr);
@@ -97,7 +111,8 @@ Result<TokenClaims> parse_claims(std::string_view payload, const TokenRules& rul
   return parse_groups(claims, rules.groups_claim).map([&](std::vector<std::string> groups) {
     return TokenClaims{
         subject, std::move(groups), !claims[rules.groups_claim].is_null(),
-        SystemClock::time_point(std::chrono::duration_cast<SystemClock::duration>(expiry_seconds))};
+        SystemClock::time_point(std::chrono::duration_cast<SystemClock::duration>(expiry_seconds)),
+        list_aliases(claims, subject)};
   });
 }
 

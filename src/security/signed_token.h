@@ -21,6 +21,8 @@ struct TokenClaims {
   std::vector<std::string> groups;
   bool has_groups_claim = false;
   std::chrono::system_clock::time_point expiry_time;
+  // The user's other names, which the provider's other kinds of token may have as their subject.
+  std::vector<std::string> aliases;
 };
 
 // Whether secret has the three parts of a signed token.

@@ -14,7 +14,7 @@ import pytest
 from jwcrypto import jwk
 from support.audit_log import read_audit_lines
 from support.binary import run_driftless
-from support.keys import connect, create_admin_key
+from support.keys import connect, create_admin_key, wait_for_access_status
 from support.oidc import AUDIENCE, Provider, generate_key
 from support.waiting import wait_until
 from support.walls import list_found_ids, put_wall
@@ -187,6 +187,60 @@ def test_known_keys_serve_while_the_provider_is_down(firm):
         firm.connect(provider.sign_token(sub="another")).send_request(*COUNT).expect_json()
     finally:
         provider.start_process()
+
+
+def test_gateway_that_starts_while_the_provider_is_down_uses_its_stored_keys(start_cluster, tmp_path):
+    (tmp_path / "provider").mkdir()
+    with Provider(tmp_path / "provider") as provider:
+        options = {"shards": 1, "replicas": 1, "nodes": 1, "gateways": 1, "controllers": 1}
+        cluster = start_cluster(gateway_argument=provider.gateway_arguments, **options)
+        secret = create_admin_key(cluster.client, "root")
+        path = cluster.get_data_directory("gateway-0") / "oidc-keys"
+
+        def get_status(token):
+            return connect(cluster, token).send_request(*COUNT).status
+
+        def restart_gateway(change=lambda: None):
+            cluster.kill_processes("gateway-0")
+            change()
+            cluster.start_processes("gateway-0")
+            wait_for_access_status(connect(cluster, secret), 200)
+
+        withdrawn_token = provider.sign_token()
+        assert get_status(withdrawn_token) == 200
+        restart_gateway(lambda: provider.replace_keys([generate_key("second")]))
+        assert (get_status(withdrawn_token), get_status(provider.sign_token())) == (401, 200)
+
+        provider.stop_process()
+        restart_gateway()
+        tokens = [provider.sign_token(), provider.sign_token(exp=1), withdrawn_token]
+        assert list(map(get_status, [*tokens, provider.sign_token(generate_key("second"))])) == [
+            200,
+            401,
+            503,
+            503,
+        ]
+
+        restart_gateway(
+            lambda: path.write_bytes(path.read_bytes().replace(b"token_endpoint", b"token_endpoinT"))
+        )
+        assert get_status(provider.sign_token()) == 503
+
+
+@pytest.mark.parametrize("wall_filter", [{"matter": "closed"}, {"matter": {"none_of": ["open"]}}], ids=str)
+def test_deny_knows_the_other_names_of_a_user_and_allow_only_does_not(firm, wall_filter):
+    access = firm.connect(firm.provider.sign_token(sub="eve@example.com", uid="00u4f7"))
+    identity = firm.connect(firm.provider.sign_token(sub="00u4f7", preferred_username="eve@example.com"))
+    other = firm.connect(firm.provider.sign_token(sub="max@example.com", uid="00u9c1"))
+
+    def list_readers(**principals):
+        put_wall(firm.admin, "w", wall_filter, **principals)
+        readers = [client for client in (access, identity, other) if "closed" in list_found_ids(client)]
+        assert readers == [client for client in (access, identity, other) if client.get_passage("closed")]
+        return readers
+
+    assert list_readers(deny=["user:00u4f7"]) == list_readers(deny=["user:eve@example.com"]) == [other]
+    assert list_readers(allow_only=["user:00u4f7"]) == [identity]
 
 
 @pytest.mark.parametrize(

@@ -5,6 +5,7 @@
 #include "access/wall_guard.h"
 #include "access/wall_reference.h"
 #include "common/cluster_version.h"
+#include "gateway/access/provider_file.h"
 #include "gateway/write/write_batch.h"
 #include "security/api_key.h"
 #include "security/browser_guard.h"
@@ -154,8 +155,10 @@ AccessControl::AccessControl(AccessOptions options, const KeyCache& keys)
     : options_(std::move(options)),
       keys_(keys),
       audit_log_(options_.audit_directory, options_.http_loops),
-      identity_provider_(
-          options_.oidc.rules.issuer.empty() ? nullptr : std::make_unique<IdentityProvider>(options_.oidc)) {}
+      identity_provider_(options_.oidc.rules.issuer.empty()
+                             ? nullptr
+                             : std::make_unique<IdentityProvider>(
+                                   options_.oidc, std::make_unique<ProviderFile>(options_.provider_file))) {}
 
 void AccessControl::stop() {
   if (identity_provider_) {

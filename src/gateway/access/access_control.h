@@ -12,6 +12,7 @@ namespace driftless {
 
 struct AccessOptions {
   std::filesystem::path audit_directory;
+  std::filesystem::path provider_file;
   std::vector<EventLoop*> http_loops;
   // With TLS, a cluster needs credentials even before it has an API key.
   bool uses_tls = false;
