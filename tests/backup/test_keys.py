@@ -250,6 +250,19 @@ def test_imported_legacy_key_with_an_invalid_wall_is_disabled(start_cluster):
     connect(cluster, "legacy").send_request("POST", "/v1/count", {}).expect_error(401)
 
 
+def test_legacy_key_sees_no_passage_that_now_counts_as_an_attachment(start_cluster):
+    cluster = start_cluster(shards=1)
+    metadata = {"document": "mail.eml/bid.pdf", "document_attachment": "bid.pdf"}
+    cluster.client.put_passage("bid", "The offer is 40 million.", metadata)
+    cluster.client.put_passage("note", "Lunch is at noon.", {"document": "note.eml"})
+    import_keys(cluster.client, [make_key("root", "admin")]).expect_json()
+    keys = [make_key(name, allow={"document": f"{name}.eml"}, value_rules=4) for name in ("mail", "note")]
+    import_keys(connect(cluster, "root"), keys).expect_json()
+    wait_until(lambda: not any("converting" in key for key in list_keys(cluster)), "the walls are converted")
+    assert "disabled" in connect(cluster, "mail").send_request("GET", "/v1/passages/bid").expect_error(401)
+    assert connect(cluster, "note").get_passage("note")
+
+
 def test_restore_ignores_the_value_rules_of_a_known_revoked_key(source, start_cluster, tmp_path):
     # A key that an earlier release revoked has no value rules in its cluster, but has them in a backup.
     former = make_key("former", revoked=True, allow={"client": "acme"}, value_rules=2)

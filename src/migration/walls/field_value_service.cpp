@@ -2,8 +2,10 @@
 
 #include "access/wall_fields.h"
 #include "common/json.h"
+#include "common/passages/document_id.h"
 #include "proto/wall_conversion.pb.h"
 #include "replica/replica_host.h"
+#include "schema/document_source.h"
 #include "schema/passage.h"
 
 namespace driftless {
@@ -25,10 +27,16 @@ Result<proto::FieldValuesResponse> read_page(const ShardStore& store,
       store.create_view()->visit_records({request.start_version()}, [&](PassageRecord& record) {
         if (record.metadata != previous_metadata) {
           std::map<std::string, boost::json::object> members_by_name;
-          for (const auto& member : parse_metadata(record.metadata)) {
+          const boost::json::object metadata = parse_metadata(record.metadata);
+          for (const auto& member : metadata) {
             if (std::string name = fold_field_name(member.key()); names.contains(name)) {
               members_by_name[std::move(name)][member.key()] = member.value();
             }
+          }
+          // The present rules also test an attachment by the ID of its e-mail.
+          if (const auto document = members_by_name.find(std::string(kDocumentField));
+              document != members_by_name.end() && metadata.contains(kAttachmentField)) {
+            document->second[kAttachmentField] = metadata.at(kAttachmentField);
           }
           for (const auto& [name, members] : members_by_name) {
             const auto [value, is_new] = values.insert(format_json(members));
