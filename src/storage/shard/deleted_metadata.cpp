@@ -12,7 +12,10 @@ namespace {
 // deleted one, and has zero for the others.
 constexpr uint64_t kRowPassageCount = 256;
 constexpr size_t kHashBytes = sizeof(uint64_t);
-// For an ID that has been deleted with different metadata. It equals no hash, because those are odd.
+// A hash has this bit. It is cleared for a passage that was deleted together with the first one of its
+// document, and had other metadata than that.
+constexpr uint64_t kSeparateDeletionBit = 1;
+// For an ID that has been deleted with different metadata.
 constexpr uint64_t kDifferingMetadata = 2;
 
 struct HashPosition {
@@ -47,12 +50,29 @@ Key make_change_key(ShardId shard, std::string_view routing_key, uint64_t row_nu
 
 // The seed keeps rows with equal metadata from being linked, or tested without a guess of the ID.
 uint64_t hash_metadata(std::string_view passage_id, std::string_view metadata) {
-  return hash_bytes(metadata, hash_bytes(get_routing_key(passage_id), 1)) | 1U;
+  return hash_bytes(metadata, hash_bytes(get_routing_key(passage_id), 1)) | kSeparateDeletionBit;
 }
 
 Result<std::string> read_state_row(const Tables& tables, const Key& key) {
   rocksdb::PinnableSlice value;
   return tables.read_row(Table::kState, key, value).map([&](bool /*exists*/) { return value.ToString(); });
+}
+
+bool is_same_hash(uint64_t stored_hash, uint64_t hash) {
+  return (stored_hash | kSeparateDeletionBit) == (hash | kSeparateDeletionBit);
+}
+
+// Returns the metadata of each deleted passage ID#0, by its document.
+std::map<std::string_view, std::string_view> find_deleted_first_passages(
+    std::span<const PassageChange> changes) {
+  std::map<std::string_view, std::string_view> first_metadata;
+  for (const auto& [previous, current, text] : changes) {
+    if (const auto location = current ? std::nullopt : parse_passage_id(previous->id);
+        location && location->index == 0) {
+      first_metadata[location->document_id] = previous->metadata;
+    }
+  }
+  return first_metadata;
 }
 
 // Returns zero for a passage that has never been deleted.
@@ -68,6 +88,8 @@ Result<uint64_t> read_deleted_hash(const Tables& tables, ShardId shard, std::str
 Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<const PassageChange> changes,
                                bool separates_plain_passages, RowBatch& batch) {
   std::map<std::string, std::string> rows;
+  const auto first_metadata =
+      find_deleted_first_passages(separates_plain_passages ? changes : changes.first(0));
   // By routing key and row number.
   std::map<std::pair<std::string_view, uint64_t>, Version> change_versions;
   for (const auto& [previous, current, text] : changes) {
@@ -87,12 +109,17 @@ Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<co
       row->second = std::move(*stored);
     }
     row->second.resize(std::max(row->second.size(), offset + kHashBytes));
-    const uint64_t hash = hash_metadata(previous->id, previous->metadata);
+    uint64_t hash = hash_metadata(previous->id, previous->metadata);
+    if (const auto first = first_metadata.find(get_routing_key(previous->id));
+        first != first_metadata.end() && first->second != previous->metadata &&
+        parse_passage_id(previous->id)) {
+      hash &= ~kSeparateDeletionBit;
+    }
     const uint64_t stored_hash =
         decode_trailing_number(std::string_view(row->second).substr(offset, kHashBytes));
     row->second.replace(
         offset, kHashBytes,
-        Key().append(stored_hash == 0 || stored_hash == hash ? hash : kDifferingMetadata).view());
+        Key().append(stored_hash == 0 || is_same_hash(stored_hash, hash) ? hash : kDifferingMetadata).view());
   }
   for (const auto& [key, hashes] : rows) {
     batch.put(Table::kState, Key().append(key), hashes);
@@ -106,15 +133,26 @@ Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<co
 Result<bool> was_deleted_with_other_metadata(const Tables& tables, ShardId shard, std::string_view passage_id,
                                              std::string_view metadata) {
   return read_deleted_hash(tables, shard, passage_id).map([&](uint64_t hash) {
-    return hash != 0 && hash != hash_metadata(passage_id, metadata);
+    return hash != 0 && !is_same_hash(hash, hash_metadata(passage_id, metadata));
   });
 }
 
 Result<bool> was_deleted_only_with_metadata(const Tables& tables, ShardId shard, std::string_view passage_id,
                                             std::string_view metadata) {
   return read_deleted_hash(tables, shard, passage_id).map([&](uint64_t hash) {
-    return hash == hash_metadata(passage_id, metadata);
+    return is_same_hash(hash, hash_metadata(passage_id, metadata));
   });
+}
+
+Result<bool> was_deleted_with_first_passage(const Tables& tables, ShardId shard, std::string_view passage_id,
+                                            std::string_view metadata) {
+  const Result<uint64_t> hash = read_deleted_hash(tables, shard, passage_id);
+  DRIFTLESS_RETURN_IF_ERROR(hash);
+  if (*hash != (hash_metadata(passage_id, metadata) & ~kSeparateDeletionBit)) {
+    return false;
+  }
+  return read_deleted_hash(tables, shard, format_passage_id({get_routing_key(passage_id), 0}))
+      .map([](uint64_t first_hash) { return first_hash != kDifferingMetadata; });
 }
 
 Result<bool> has_metadata_changed_after(const Tables& tables, ShardId shard, std::string_view passage_id,

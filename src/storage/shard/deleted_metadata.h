@@ -10,7 +10,8 @@
 namespace driftless {
 
 // For the changes of one log entry. batch must have no other deletion in their documents. Without
-// separates_plain_passages, a change of the passage x also counts for the document x, and the reverse.
+// separates_plain_passages, a change of the passage x also counts for the document x, and the reverse. As in
+// cluster version 1, nothing is then recorded for was_deleted_with_first_passage() either.
 [[nodiscard]] Status record_deleted_metadata(const Tables& tables, ShardId shard,
                                              std::span<const PassageChange> changes,
                                              bool separates_plain_passages, RowBatch& batch);
@@ -22,6 +23,12 @@ namespace driftless {
 
 // Returns whether the passage has been deleted, and each time with this metadata.
 [[nodiscard]] Result<bool> was_deleted_only_with_metadata(const Tables& tables, ShardId shard,
+                                                          std::string_view passage_id,
+                                                          std::string_view metadata);
+
+// Returns whether that holds for a passage ID#N whose last deletion has also removed ID#0, with other
+// metadata, and whether ID#0 has been deleted only with that.
+[[nodiscard]] Result<bool> was_deleted_with_first_passage(const Tables& tables, ShardId shard,
                                                           std::string_view passage_id,
                                                           std::string_view metadata);
 

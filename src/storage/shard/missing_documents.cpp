@@ -74,7 +74,12 @@ Result<bool> may_store_other_file_version(const Tables& tables, ShardId shard, c
     if (has_delete_mark(put.metadata())) {
       return true;
     }
-    // An amendment may have deleted the later passages earlier, so the first one decides for all.
+    if (const Result<bool> is_current =
+            was_deleted_with_first_passage(tables, shard, put.id(), put.metadata());
+        is_current.value_or(true)) {
+      return is_current.map(std::logical_not());
+    }
+    // An amendment may have deleted this passage earlier, so the first one decides.
     const std::string first_id = format_passage_id({location->document_id, 0});
     if (has_file) {
       return was_deleted_only_with_metadata(tables, shard, first_id, put.metadata()).map(std::logical_not());
