@@ -1,11 +1,23 @@
 #include "schema/declaration_driver.h"
 
+#include <algorithm>
+
 namespace driftless {
 namespace {
 
 using State = proto::SchemaState;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+
+// For each outcome. Every count and list reads the state.
+constexpr int kMaxRequestIdCount = 128;
+
+void append_request_id(google::protobuf::RepeatedField<uint64_t>& request_ids, uint64_t request_id) {
+  if (request_ids.size() == kMaxRequestIdCount) {
+    request_ids.erase(request_ids.begin());
+  }
+  request_ids.Add(request_id);
+}
 
 bool is_removal(const FieldDeclaration& goal) {
   return goal.type.get_kind() == FieldKind::kUndeclared;
@@ -68,10 +80,19 @@ DeclarationDriver::Action DeclarationDriver::start_declaration(TimePoint now) co
   if (!goal_ || !failure_) {
     return Finish{failure_};
   }
+  if (std::ranges::count(state_.applied_request_ids(), request_.id) != 0) {
+    return Finish{};
+  }
+  if (std::ranges::count(state_.cancelled_request_ids(), request_.id) != 0) {
+    return Finish{make_error(ErrorCode::kConflict, "the request was cancelled")};
+  }
+  if (request_.is_cancellation) {
+    return propose_outcome();
+  }
   const Schema schema = decode_schema(state_);
   const FieldDeclaration* present = schema.find_declaration(goal_->field);
   if (present == nullptr ? is_removal(*goal_) : *present == *goal_) {
-    return Finish{};
+    return request_.id == 0 ? Finish{} : propose_outcome();
   }
   if (has_started_) {
     return Finish{
@@ -121,6 +142,16 @@ DeclarationDriver::Action DeclarationDriver::copy_state() {
   return action;
 }
 
+DeclarationDriver::Action DeclarationDriver::propose_outcome() const {
+  ChangeFirstShard action;
+  State& successor = *action.change.mutable_successor() = state_;
+  successor.set_revision(state_.revision() + 1);
+  append_request_id(request_.is_cancellation ? *successor.mutable_cancelled_request_ids()
+                                             : *successor.mutable_applied_request_ids(),
+                    request_.id);
+  return action;
+}
+
 DeclarationDriver::Action DeclarationDriver::propose_stage(State::Stage stage, bool applies_goal) const {
   ChangeFirstShard action;
   State& successor = *action.change.mutable_successor() = state_;
@@ -133,6 +164,9 @@ DeclarationDriver::Action DeclarationDriver::propose_stage(State::Stage stage, b
   }
   if (goal_ && applies_goal) {
     successor.set_version(state_.version() + 1);
+    if (request_.id != 0) {
+      append_request_id(*successor.mutable_applied_request_ids(), request_.id);
+    }
     auto& fields = *successor.mutable_fields();
     fields.erase(
         std::remove_if(fields.begin(), fields.end(),

@@ -15,6 +15,9 @@
 // A driver takes step 1 at most once, and then checks that its client is still connected. A declaration that
 // begins after the client has left finds that state or a later one, and so takes effect later. The driver
 // checks its access before each attempt at step 3, which make_declaration_fence() makes it repeat.
+//
+// The state lists the latest requests that were applied, from step 3 on, or cancelled. No attempt of those
+// takes step 1.
 #pragma once
 
 #include <functional>
@@ -35,6 +38,13 @@ struct DeclarationChecks {
   std::function<Status()> check_connection = [] { return Status(); };
   // Whether the API keys and the walls permit it.
   std::function<Status()> check_access = [] { return Status(); };
+};
+
+// Identifies the attempts of one client's request.
+struct DeclarationRequest {
+  uint64_t id = 0;  // Zero without an idempotency key.
+  // Unless an attempt has been applied, the driver records that none will be, and fails with kConflict.
+  bool is_cancellation = false;
 };
 
 // Returns the change for the first shard after which no declaration commits on a check_access() that preceded
@@ -65,8 +75,8 @@ class DeclarationDriver {
   // id is random and not zero. Without a goal, the driver only settles an abandoned state. It waits for other
   // drivers until deadline. Its first action is ReadFirstShard.
   DeclarationDriver(uint64_t id, std::optional<FieldDeclaration> goal, TimePoint deadline,
-                    DeclarationChecks checks = {})
-      : id_(id), goal_(std::move(goal)), deadline_(deadline), checks_(std::move(checks)) {}
+                    DeclarationChecks checks = {}, DeclarationRequest request = {})
+      : id_(id), goal_(std::move(goal)), deadline_(deadline), checks_(std::move(checks)), request_(request) {}
 
   Action on_state(TimePoint now, Result<proto::SchemaState> state);
   Action on_all_shards(const Status& status);
@@ -84,12 +94,15 @@ class DeclarationDriver {
   Action decide_declaration();
   Action wait_for_other_driver(TimePoint now);
   Action copy_state();
+  // Leaves the state settled, with the outcome of a request that changes no field.
+  Action propose_outcome() const;
   Action propose_stage(proto::SchemaState::Stage stage, bool applies_goal = false) const;
 
   const uint64_t id_;
   const std::optional<FieldDeclaration> goal_;
   const TimePoint deadline_;
   const DeclarationChecks checks_;
+  const DeclarationRequest request_;
   proto::SchemaState state_;
   std::optional<TimePoint> change_time_;  // When state_ was first seen with its stage and heartbeats.
   bool has_started_ = false;              // The first shard has had the goal as pending.

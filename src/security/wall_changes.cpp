@@ -30,9 +30,17 @@ proto::WallRecord rename_imported_wall(const WallIndex& walls, proto::WallRecord
 Result<std::vector<proto::WallRecord>> plan_wall_change(const WallIndex& walls,
                                                         const proto::KeyTableRequest& request) {
   std::vector<proto::WallRecord> records;
+  const auto& expected_revisions = request.condition().wall_revisions();
   for (const proto::WallRecord& wall : request.changed_walls().walls()) {
     if (wall.is_deleted() && walls.find_record(wall.name()) == nullptr) {
       return make_error(ErrorCode::kNotFound, "no wall has the name \"{}\"", wall.name());
+    }
+    // An equal definition may be from an earlier attempt of this change.
+    if (const int index = static_cast<int>(records.size());
+        index < expected_revisions.size() && expected_revisions[index] != walls.get_revision(wall.name()) &&
+        !has_definition(walls, wall)) {
+      return make_error(ErrorCode::kPreconditionFailed, "another request has changed the wall \"{}\"",
+                        wall.name());
     }
     records.push_back(wall);
   }

@@ -11,7 +11,8 @@ namespace driftless {
 class WallIndex;
 
 // Returns the records to store, without revisions. They include those that repeat a stored definition, so
-// that no earlier attempt can follow them. Fails with kNotFound for the deletion of an unknown wall. An
+// that no earlier attempt can follow them. Fails with kNotFound for the deletion of an unknown wall, and with
+// kPreconditionFailed for KeyChangeCondition.wall_revisions. An
 // import replaces no other definition, because that could lift a wall: it adds its own under another name.
 [[nodiscard]] Result<std::vector<proto::WallRecord>> plan_wall_change(const WallIndex& walls,
                                                                       const proto::KeyTableRequest& request);

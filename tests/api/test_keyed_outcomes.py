@@ -202,14 +202,11 @@ def test_refusal_keeps_its_message_beside_a_line_that_needs_a_wall_verdict(admin
     assert (error["line"], "tbd" in error["message"]) == (1, True)
 
 
-@pytest.mark.parametrize("collection", ["walls", "schema", "keys"])
-def test_route_without_cancellation_refuses_the_header(admin, writer, name, collection):
-    add_restriction(admin, "wall", name)
-    add_restriction(admin, "schema", name)
-    expected = admin.send_request("GET", f"/v1/{collection}").expect_json()
-    request = KeyedRequest(admin, "DELETE", f"/v1/{collection}/{name}", None)
+def test_route_without_cancellation_refuses_the_header(admin, writer, name):
+    expected = admin.send_request("GET", "/v1/keys").expect_json()
+    request = KeyedRequest(admin, "DELETE", f"/v1/keys/{name}", None)
     assert "cannot be cancelled" in request.send_request(CANCELLATION).expect_error(400)
-    assert admin.send_request("GET", f"/v1/{collection}").expect_json() == expected
+    assert admin.send_request("GET", "/v1/keys").expect_json() == expected
 
 
 def test_retry_with_reordered_metadata_gets_the_stored_tag(admin, writer, name):

@@ -1,9 +1,13 @@
-"""Changes without an idempotency key are neither reported as unapplied nor repeated over a later change."""
+"""An administrator's changes are neither reported as unapplied nor repeated over a later change."""
+
+import contextlib
+import socket
 
 import pytest
 from driftless import Client, UnknownOutcomeError, Wall
 from support.http_proxy import run_http_proxy
 from support.keys import create_admin_key
+from support.proxy import TcpProxy
 
 pytestmark = [pytest.mark.xdist_group("unkeyed_changes"), pytest.mark.usefixtures("both_clients")]
 
@@ -52,6 +56,42 @@ def test_change_with_a_lost_reply_does_not_undo_a_later_one(gateway, change, lat
             change(client)
         assert raised.value.idempotency_key is None
         assert states == [(admin.list_walls(), admin.get_schema())]
+
+
+@pytest.mark.parametrize(
+    ("change", "later_change"),
+    [
+        (lambda client: client.delete_wall(WALL.name), lambda client: client.put_wall(WALL)),
+        (
+            lambda client: client.remove_declaration("rate"),
+            lambda client: client.declare_field("rate", "number"),
+        ),
+    ],
+    ids=["delete_wall", "remove_declaration"],
+)
+def test_change_that_a_proxy_holds_does_not_undo_a_later_one(gateway, change, later_change):
+    url, secret = gateway
+    held_requests = []
+
+    def hold_deletion(data):
+        if data.startswith(b"DELETE") and not held_requests:
+            held_requests.append(data)
+            raise ConnectionResetError
+
+    with (
+        TcpProxy(url.removeprefix("http://")) as proxy,
+        Client(f"http://{proxy.address}", api_key=secret) as client,
+    ):
+        later_change(client)
+        proxy.on_request = hold_deletion
+        with pytest.raises(UnknownOutcomeError):
+            change(client)
+        later_change(client)
+        expected = client.list_walls(), client.get_schema()
+        with contextlib.closing(socket.create_connection(proxy.target)) as connection:
+            connection.sendall(held_requests[0])
+            assert connection.makefile("rb").readline().split()[1] == b"409"
+        assert (client.list_walls(), client.get_schema()) == expected
 
 
 def test_repeatable_change_with_lost_replies_has_an_unknown_outcome(gateway, tmp_path):

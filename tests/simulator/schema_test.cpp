@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <random>
+#include <set>
 
 #include "schema/declaration_driver.h"
 
@@ -20,13 +21,14 @@ constexpr Duration kFaultDuration = 120s;
 
 class SchemaSimulation {
  public:
-  // With has_departures, clients close their connections and lose their keys.
-  explicit SchemaSimulation(uint64_t seed, bool has_departures = false)
-      : random_(seed), has_departures_(has_departures) {}
+  // With has_departures, clients close their connections and lose their keys. With has_retries, each request
+  // has an idempotency key, and late copies and cancellations.
+  explicit SchemaSimulation(uint64_t seed, bool has_departures = false, bool has_retries = false)
+      : random_(seed), has_departures_(has_departures), has_retries_(has_retries) {}
 
   void run() {
     for (int index = 0; index < 12; ++index) {
-      schedule(draw_duration(kFaultDuration), [this] { start_driver(draw_declaration()); });
+      schedule(draw_duration(kFaultDuration), [this] { start_request(draw_declaration()); });
     }
     for (int index = 0; index < 3000; ++index) {
       schedule(draw_duration(kFaultDuration), [this] { write_passage(); });
@@ -60,6 +62,7 @@ class SchemaSimulation {
     TimePoint close_time = TimePoint::max();
     bool has_key = true;
     bool is_revocation_acknowledged = false;
+    DeclarationRequest request;
   };
 
   struct Host {
@@ -117,6 +120,10 @@ class SchemaSimulation {
       const Client& client = clients_.at(shard.state.driver_id());
       EXPECT_LE(last_acknowledged_start_time_, client.close_time) << "it follows a later declaration";
       EXPECT_FALSE(client.is_revocation_acknowledged);
+      if (const uint64_t request_id = client.request.id; request_id != 0) {
+        EXPECT_FALSE(request_outcomes_.contains(request_id)) << "it follows the reply to its request";
+        EXPECT_TRUE(applied_request_ids_.insert(request_id).second) << "it is applied twice";
+      }
     }
     // One version stands for one set of declarations everywhere.
     const Schema schema = decode_schema(shard.state);
@@ -156,16 +163,26 @@ class SchemaSimulation {
     }
   }
 
-  void start_driver(const std::optional<FieldDeclaration>& goal) {
+  void start_request(const FieldDeclaration& goal) {
+    const uint64_t request_id = has_retries_ ? random_() | 1U : 0;
+    start_driver(goal, {request_id});
+    for (int index = 0; has_retries_ && index < 3; ++index) {
+      schedule(draw_duration(index == 0 ? Duration(1s) : Duration(30s)), [=, this] {
+        start_driver(goal, {request_id, /*is_cancellation=*/draw_fault(40)});
+      });
+    }
+  }
+
+  void start_driver(const std::optional<FieldDeclaration>& goal, DeclarationRequest request = {}) {
     const uint64_t id = random_() | 1U;
-    Client& client = clients_[id] = {now_};
+    Client& client = clients_[id] = {.start_time = now_, .request = request};
     const auto make_status = [](bool is_valid) {
       return is_valid ? Status() : make_error(ErrorCode::kConflict, "has left");
     };
     const DeclarationChecks checks{[=, this, &client] { return make_status(now_ < client.close_time); },
                                    [=, &client] { return make_status(client.has_key); }};
     const auto host =
-        std::make_shared<Host>(Host{Driver(id, goal, now_ + 60s, checks), id, goal, get_version()});
+        std::make_shared<Host>(Host{Driver(id, goal, now_ + 60s, checks, request), id, goal, get_version()});
     if (has_departures_ && goal && draw_fault(30)) {
       client.close_time = now_ + draw_duration(1s);
       schedule(client.close_time - now_ + 1ms,
@@ -242,6 +259,14 @@ class SchemaSimulation {
   // A success means that the goal was in force at some time of the request, and that every shard knows.
   void check_outcome(const Host& host, const Status& status) {
     refusal_count_ += !status && status.error().code == ErrorCode::kInvalidArgument ? 1 : 0;
+    if (const uint64_t request_id = clients_.at(host.id).request.id; request_id != 0) {
+      if (status || status.error().code == ErrorCode::kConflict) {
+        EXPECT_EQ(request_outcomes_.try_emplace(request_id, status.has_value()).first->second,
+                  status.has_value());
+        EXPECT_TRUE(status || !applied_request_ids_.contains(request_id)) << "it is reported as cancelled";
+      }
+      return;
+    }
     if (!status || !host.goal) {
       return;
     }
@@ -256,7 +281,10 @@ class SchemaSimulation {
 
   std::mt19937_64 random_;
   const bool has_departures_;
-  std::map<uint64_t, Client> clients_;  // By the ID of the driver.
+  const bool has_retries_;
+  std::set<uint64_t> applied_request_ids_;
+  std::map<uint64_t, bool> request_outcomes_;  // By the ID of the request: false after a cancellation.
+  std::map<uint64_t, Client> clients_;         // By the ID of the driver.
   TimePoint last_acknowledged_start_time_;
   TimePoint now_;
   std::multimap<TimePoint, std::function<void()>> events_;
@@ -284,6 +312,17 @@ TEST(SchemaSimulationTest, declaration_follows_neither_a_later_one_nor_its_revoc
   for (uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     SchemaSimulation simulation(seed, /*has_departures=*/true);
+    simulation.run();
+    change_count += simulation.get_version();
+  }
+  EXPECT_GT(change_count, 100);
+}
+
+TEST(SchemaSimulationTest, keyed_declaration_is_applied_once_and_never_after_its_cancellation) {
+  uint64_t change_count = 0;
+  for (uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    SchemaSimulation simulation(seed, /*has_departures=*/false, /*has_retries=*/true);
     simulation.run();
     change_count += simulation.get_version();
   }

@@ -36,7 +36,7 @@ Result<json::object> change_declaration(GatewayClient& client, const char* metho
   // A wrong URL fails here at once, instead of after the retries.
   DRIFTLESS_RETURN_IF_ERROR(client.send({.target = "/healthz"}));
   const HttpRequest request{method, "/v1/schema/" + encode_percent(field), std::move(body)};
-  return retry_transient_errors([&] { return client.request_json(request, kDeclarationTimeout); });
+  return send_write(client, request, kDeclarationTimeout).body;
 }
 
 void print_declaration(const json::object& declaration) {

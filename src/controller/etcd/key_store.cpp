@@ -186,9 +186,15 @@ Status KeyStore::change_keys(const proto::KeyTableRequest& request) {
     return make_error(ErrorCode::kUnavailable,
                       "the change arrived late, or the controller has reloaded the API keys");
   }
-  DRIFTLESS_RETURN_IF_ERROR(order_wall_change(request));
   // No outcome may rest on a table that a late transaction can still change.
   DRIFTLESS_RETURN_IF_ERROR(has_unconfirmed_commit_ ? commit_records({}) : Status());
+  if (request.has_wall_request()) {
+    if (const Result<bool> is_applied = check_wall_request(request.wall_request());
+        is_applied.value_or(true)) {
+      return is_applied.map([](bool /*is_applied*/) {});
+    }
+  }
+  DRIFTLESS_RETURN_IF_ERROR(order_wall_change(request));
   const bool is_repeated = table_.has_change(request);
   if (!table_.accepts_caller(condition.issuer_name())) {
     return is_repeated
@@ -198,10 +204,28 @@ Status KeyStore::change_keys(const proto::KeyTableRequest& request) {
   Result<std::vector<proto::ApiKey>> keys =
       is_repeated ? std::vector<proto::ApiKey>() : table_.plan_change(request);
   DRIFTLESS_RETURN_IF_ERROR(keys);
+  auto walls = plan_wall_change(*table_.get_wall_table().get_index(), request);
+  DRIFTLESS_RETURN_IF_ERROR(walls);
+  auto outcome_writes = wall_requests_.prepare_writes(request.wall_request());
+  DRIFTLESS_RETURN_IF_ERROR(outcome_writes);
   // An imported key must not be valid without the walls of its import.
-  DRIFTLESS_RETURN_IF_ERROR(plan_wall_change(*table_.get_wall_table().get_index(), request)
-                                .and_then(std::bind_front(&KeyStore::commit_walls, this)));
+  DRIFTLESS_RETURN_IF_ERROR(commit_walls(std::move(*walls), std::move(*outcome_writes)));
   return keys->empty() ? Status() : commit_keys(std::move(*keys));
+}
+
+Result<bool> KeyStore::check_wall_request(const proto::WallRequest& request) {
+  Result<proto::WallRequest::Outcome> outcome = wall_requests_.read_outcome(request.id());
+  DRIFTLESS_RETURN_IF_ERROR(outcome);
+  if (*outcome == proto::WallRequest::NONE && request.outcome() == proto::WallRequest::CANCELLED) {
+    auto writes = wall_requests_.prepare_writes(request);
+    DRIFTLESS_RETURN_IF_ERROR(writes);
+    DRIFTLESS_RETURN_IF_ERROR(commit_records({}, {}, std::move(*writes)));
+    outcome = request.outcome();
+  }
+  if (*outcome == proto::WallRequest::CANCELLED) {
+    return make_error(ErrorCode::kConflict, "the request was cancelled");
+  }
+  return *outcome == proto::WallRequest::APPLIED;
 }
 
 Status KeyStore::order_wall_change(const proto::KeyTableRequest& request) {
@@ -274,7 +298,8 @@ Status KeyStore::commit_keys(std::vector<proto::ApiKey> keys) {
   return {};
 }
 
-Status KeyStore::commit_walls(std::vector<proto::WallRecord> walls) {
+Status KeyStore::commit_walls(std::vector<proto::WallRecord> walls,
+                              const std::vector<EtcdTransaction::Write>& final_writes) {
   for (auto next = walls.begin(); next != walls.end();) {
     proto::KeyTableUpdate update;
     const uint64_t revision = choose_revision();
@@ -286,19 +311,21 @@ Status KeyStore::commit_walls(std::vector<proto::WallRecord> walls) {
       next->set_revision(next->revision() == 0 ? revision : next->revision());
       *update.add_walls() = std::move(*next);
     }
-    DRIFTLESS_RETURN_IF_ERROR(commit_records(std::move(update)));
+    DRIFTLESS_RETURN_IF_ERROR(commit_records(
+        std::move(update), {}, next == walls.end() ? final_writes : std::vector<EtcdTransaction::Write>()));
   }
   return {};
 }
 
 Status KeyStore::commit_records(proto::KeyTableUpdate update,
-                                std::vector<EtcdTransaction::Condition> conditions) {
+                                std::vector<EtcdTransaction::Condition> conditions,
+                                std::vector<EtcdTransaction::Write> writes) {
   update.set_revision(std::max(table_.get_revision(), find_max_revision(update)));
   // A restored etcd uses its revision numbers again, so the value identifies the write.
   std::string revision_value = fmt::format("{} {}", update.revision(), generate_random_id());
   conditions.push_back({std::string(kRevisionKey), revision_entry_.revision});
-  EtcdTransaction transaction{.conditions = std::move(conditions),
-                              .writes = {{std::string(kRevisionKey), revision_value}}};
+  writes.push_back({std::string(kRevisionKey), revision_value});
+  EtcdTransaction transaction{.conditions = std::move(conditions), .writes = std::move(writes)};
   for (const proto::ApiKey& key : update.keys()) {
     transaction.writes.push_back({std::string(kKeyPrefix) + key.name(), key.SerializeAsString()});
   }
@@ -312,6 +339,7 @@ Status KeyStore::commit_records(proto::KeyTableUpdate update,
   has_unconfirmed_commit_ = !etcd_revision;
   if (has_unconfirmed_commit_) {
     check_time_ = {};
+    wall_requests_.discard_lease();
     return make_error(ErrorCode::kUnavailable, "etcd has not confirmed the change: {}",
                       etcd_revision.error().message);
   }

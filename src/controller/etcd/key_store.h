@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/concurrency/thread_pool.h"
+#include "controller/etcd/wall_request_store.h"
 #include "membership/etcd_client.h"
 #include "membership/lease_period.h"
 #include "rpc/server.h"
@@ -31,20 +32,25 @@ class KeyStore {
   Status load_table(EtcdRevision etcd_revision);
   Status recover_lost_records(const proto::KeyTableUpdate& known_records);
   Status change_keys(const proto::KeyTableRequest& request);
+  // Returns whether the request has been applied. Fails with kConflict if it has been cancelled, or is now.
+  Result<bool> check_wall_request(const proto::WallRequest& request);
   // Fails if another change of one of the request's walls has arrived since its sender read the period.
   Status order_wall_change(const proto::KeyTableRequest& request);
   Status change_voters(const proto::KeyTableRequest& request);
   uint64_t choose_revision() const;
   // Stores keys under a new revision.
   Status commit_keys(std::vector<proto::ApiKey> keys);
-  // Stores walls in as many transactions as they need. Those without a revision get a new one.
-  Status commit_walls(std::vector<proto::WallRecord> walls);
+  // Stores walls in as many transactions as they need. Those without a revision get a new one. The last
+  // transaction also has final_writes.
+  Status commit_walls(std::vector<proto::WallRecord> walls,
+                      const std::vector<EtcdTransaction::Write>& final_writes = {});
   // Stores the records of update as they are, in one transaction.
-  Status commit_records(proto::KeyTableUpdate update,
-                        std::vector<EtcdTransaction::Condition> conditions = {});
+  Status commit_records(proto::KeyTableUpdate update, std::vector<EtcdTransaction::Condition> conditions = {},
+                        std::vector<EtcdTransaction::Write> writes = {});
 
   EtcdClient& etcd_;
   const ClusterMembership membership_;
+  WallRequestStore wall_requests_{etcd_};
   KeyTable table_;
   EtcdEntry revision_entry_;             // As this store has last written it.
   TimePoint check_time_;                 // table_ has every change that was committed before this time.

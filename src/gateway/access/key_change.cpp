@@ -81,7 +81,8 @@ class KeyChange {
     request_.mutable_condition()->set_max_period_age_ms(period->age_ms() + kKeyChangeTimeout / 1ms);
     const Result<proto::KeyTableUpdate> reply = co_await poller_.send_change(request_);
     if (!reply && (reply.error().code == ErrorCode::kConflict || reply.error().code == ErrorCode::kNotFound ||
-                   reply.error().code == ErrorCode::kUnauthenticated)) {
+                   reply.error().code == ErrorCode::kUnauthenticated ||
+                   reply.error().code == ErrorCode::kPreconditionFailed)) {
       co_return tl::unexpected(reply.error());
     }
     may_be_stored_ = true;
@@ -179,8 +180,9 @@ class KeyChange {
   }
 
   KeyChangeOutcome make_failure(Error error) const {
-    if (has_client_left(connection_)) {
-      error.code = ErrorCode::kUnavailable;  // A 4xx in the audit log would mean that nothing has changed.
+    // A 4xx, also in the audit log, would mean that nothing has changed.
+    if (has_client_left(connection_) || (may_be_stored_ && request_.has_changed_walls())) {
+      error.code = ErrorCode::kUnavailable;
     }
     const bool may_be_stored = may_be_stored_ && error.code == ErrorCode::kUnavailable;
     if (may_be_stored) {

@@ -1,6 +1,8 @@
 // The routes that declare fields.
+#include "common/hash.h"
 #include "common/json.h"
 #include "gateway/access/key_cache.h"
+#include "gateway/api/command_identity.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/routes.h"
 #include "gateway/schema/declaration.h"
@@ -86,11 +88,16 @@ Task<HttpResponse> handle_change(const GatewayContext& context, KeyCache& keys, 
     request.caller.audit->add_json("declaration", reply);
   }
   const DeclarationChecks checks = make_checks(keys, request, *declaration);
-  Status status = context.topology_source.get_topology()
-                      .and_then([&](const TopologyPointer&) { return check_request_age(request); })
-                      .and_then(checks.check_access);
+  const Result<CommandIdentity> identity = context.topology_source.get_topology().and_then(
+      [&](const TopologyPointer&) { return identify_command(request); });
+  // For a request with a recorded outcome, the walls no longer matter. The driver checks them for any other.
+  Status status = identity.and_then([&](const CommandIdentity& command) {
+    return command.request_id.empty() ? checks.check_access() : Status();
+  });
   if (status) {
-    status = co_await declare_field(context, *declaration, checks);
+    const DeclarationRequest attempt{identity->request_id.empty() ? 0 : hash_bytes(identity->request_id) | 1U,
+                                     identity->is_cancellation};
+    status = co_await declare_field(context, *declaration, checks, attempt);
     // The shards have checked all passages, and quote one that does not fit.
     if (const Caller& caller = request.caller; !status &&
                                                status.error().code == ErrorCode::kInvalidArgument &&
@@ -110,8 +117,12 @@ Task<HttpResponse> handle_change(const GatewayContext& context, KeyCache& keys, 
 void add_schema_routes(Router& router, const GatewayContext& context, KeyCache& keys) {
   add_json_route(router, context, {"GET", "/v1/schema", Role::kRead}, serve_schema);
   for (const char* method : {"PUT", "DELETE"}) {
-    router.add_route({method, "/v1/schema/{field}", Role::kAdmin,
-                      ApiCoroutine(std::bind_front(handle_change, std::cref(context), std::ref(keys)))});
+    router.add_route(
+        {.method = method,
+         .path = "/v1/schema/{field}",
+         .role = Role::kAdmin,
+         .handler = ApiCoroutine(std::bind_front(handle_change, std::cref(context), std::ref(keys))),
+         .is_cancellable = true});
   }
 }
 

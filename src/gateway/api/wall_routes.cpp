@@ -3,7 +3,7 @@
 #include "access/wall_index.h"
 #include "access/wall_load.h"
 #include "common/json.h"
-#include "gateway/access/key_change.h"
+#include "gateway/access/wall_commit.h"
 #include "gateway/api/routes.h"
 #include "gateway/schema/field_existence.h"
 #include "gateway/schema/wall_schema.h"
@@ -14,8 +14,6 @@ namespace driftless {
 namespace {
 
 namespace json = boost::json;
-
-using WallRecords = std::vector<proto::WallRecord>;
 
 struct ParsedWalls {
   WallRecords walls;
@@ -85,71 +83,24 @@ Task<Result<WallRecords>> parse_walls(const GatewayContext& context, KeyCache& k
   co_return status.map([&] { return std::move(parsed.walls); });
 }
 
-// Adds the gateways that have not confirmed the change to unconfirmed_names.
-Task<Status> commit_wall_stage(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
-                               WallRecords walls, std::set<std::string>& unconfirmed_names) {
-  const Caller& caller = request.caller;
-  for (auto next = walls.begin(); next != walls.end();) {
-    proto::KeyTableRequest change;
-    change.mutable_condition()->set_issuer_name(caller.key_name);
-    json::array audited_walls;
-    std::set<std::string> field_types;
-    for (size_t size_bytes = 0; next != walls.end() && audited_walls.size() < kMaxChangedWallCount &&
-                                size_bytes < kMaxKeyImportBytes;
-         ++next) {
-      size_bytes += next->ByteSizeLong();
-      field_types.insert(next->field_types());
-      audited_walls.push_back(next->is_deleted() ? json::object{{"name", next->name()}, {"deleted", true}}
-                                                 : format_wall(*next));
-      *change.mutable_changed_walls()->add_walls() = std::move(*next);
-    }
-    if (caller.audit) {
-      const Status status = co_await await_callback<Status>([&](auto on_done) {
-        caller.audit->record_intent(",\"walls\":" + format_json(std::move(audited_walls)),
-                                    std::move(on_done));
-      });
-      if (!status) {
-        co_return status;
-      }
-    }
-    const KeyChangeOutcome outcome = co_await await_callback<KeyChangeOutcome>([&](auto on_done) {
-      commit_key_change(context, keys, std::move(change), std::move(on_done),
-                        make_client_connection(request));
-    });
-    if (!outcome.unconfirmed_names) {
-      co_return tl::unexpected(outcome.unconfirmed_names.error());
-    }
-    const Status types = co_await confirm_wall_types(context, std::move(field_types));
-    if (!types) {
-      co_return make_error(
-          ErrorCode::kUnavailable,
-          "the wall is stored, but may read its fields by outdated types, so store it again: {}",
-          types.error().message);
-    }
-    unconfirmed_names.insert(outcome.unconfirmed_names->begin(), outcome.unconfirmed_names->end());
+// A success has body and the field unconfirmed_gateways.
+HttpResponse make_commit_response(const WallCommit& commit, const Status& status, json::object body) {
+  if (!status) {
+    return make_error_response(status.error(), status.error().code == ErrorCode::kNotFound ? "wall" : "");
   }
-  co_return Status();
-}
-
-// Responds with body and the field unconfirmed_gateways.
-Task<HttpResponse> commit_walls(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
-                                std::vector<WallRecords> stages, json::object body) {
-  std::set<std::string> unconfirmed_names;
-  for (WallRecords& walls : stages) {
-    const Status status =
-        co_await commit_wall_stage(context, keys, request, std::move(walls), unconfirmed_names);
-    if (!status) {
-      co_return make_error_response(status.error(),
-                                    status.error().code == ErrorCode::kNotFound ? "wall" : "");
-    }
-  }
-  body["unconfirmed_gateways"] = json::array(unconfirmed_names.begin(), unconfirmed_names.end());
-  co_return HttpResponse{.body = format_json(body)};
+  const std::set<std::string>& names = commit.get_unconfirmed_names();
+  body["unconfirmed_gateways"] = json::array(names.begin(), names.end());
+  return {.body = format_json(body)};
 }
 
 Task<HttpResponse> handle_store(const GatewayContext& context, KeyCache& keys, ApiRequest request) {
   if (const Result<TopologyPointer> topology = context.topology_source.get_topology(); !topology) {
     co_return make_error_response(topology.error());
+  }
+  WallCommit commit(context, keys, request);
+  Status status = co_await commit.identify_request();
+  if (!status) {
+    co_return make_error_response(status.error());
   }
   Result<WallRecords> walls = co_await parse_walls(context, keys, request);
   if (!walls) {
@@ -157,29 +108,34 @@ Task<HttpResponse> handle_store(const GatewayContext& context, KeyCache& keys, A
   }
   json::object body;
   std::vector<WallRecords> stages;
+  WallIndexPointer planned_walls;
   if (request.http.method == "PUT") {
     body = format_wall(walls->front());
     stages.push_back(std::move(*walls));
   } else {
     // Without a lease, the plan could take a replacement for a new wall.
-    if (const Status status = keys.check_lease(); !status) {
-      co_return make_error_response(status.error());
+    if (const Status lease = keys.check_lease(); !lease) {
+      co_return make_error_response(lease.error());
     }
     body["acknowledged"] = walls->size();
+    planned_walls = keys.get_named_walls();
     stages = co_await run_work(&context.workers,
-                               [&] { return plan_wall_load(*keys.get_named_walls(), std::move(*walls)); });
+                               [&] { return plan_wall_load(*planned_walls, std::move(*walls)); });
   }
-  co_return co_await commit_walls(context, keys, request, std::move(stages), std::move(body));
+  status = co_await commit.commit_stages(std::move(stages), std::move(planned_walls));
+  co_return make_commit_response(commit, status, std::move(body));
 }
 
 Task<HttpResponse> handle_delete(const GatewayContext& context, KeyCache& keys, ApiRequest request) {
   const std::string name = make_printable(abbreviate_text(request.path_parameter, 200));
   std::vector<WallRecords> stages(1);
   stages[0].push_back(make_wall_deletion(name));
-  json::object body;
-  body["name"] = name;
-  body["deleted"] = true;
-  co_return co_await commit_walls(context, keys, request, std::move(stages), std::move(body));
+  WallCommit commit(context, keys, request);
+  Status status = co_await commit.identify_request();
+  if (status) {
+    status = co_await commit.commit_stages(std::move(stages));
+  }
+  co_return make_commit_response(commit, status, {{"name", name}, {"deleted", true}});
 }
 
 Task<HttpResponse> handle_wall_get(KeyCache& keys, ApiRequest request) {
@@ -223,11 +179,20 @@ void add_wall_routes(Router& router, const GatewayContext& context, KeyCache& ke
                     .role = Role::kAdmin,
                     .handler = bind_handler(handle_store),
                     .max_body_bytes = kMaxRequestBodyBytes,
-                    .accepts_json_array = true});
+                    .accepts_json_array = true,
+                    .is_cancellable = true});
   router.add_route({"GET", "/v1/walls/{name}", Role::kAdmin,
                     ApiCoroutine(std::bind_front(handle_wall_get, std::ref(keys)))});
-  router.add_route({"PUT", "/v1/walls/{name}", Role::kAdmin, bind_handler(handle_store)});
-  router.add_route({"DELETE", "/v1/walls/{name}", Role::kAdmin, bind_handler(handle_delete)});
+  router.add_route({.method = "PUT",
+                    .path = "/v1/walls/{name}",
+                    .role = Role::kAdmin,
+                    .handler = bind_handler(handle_store),
+                    .is_cancellable = true});
+  router.add_route({.method = "DELETE",
+                    .path = "/v1/walls/{name}",
+                    .role = Role::kAdmin,
+                    .handler = bind_handler(handle_delete),
+                    .is_cancellable = true});
 }
 
 }  // namespace driftless

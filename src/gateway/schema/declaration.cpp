@@ -79,10 +79,10 @@ Task<> send_heartbeats(const GatewayContext& context, std::weak_ptr<const Driver
 }
 
 Task<Status> run_driver(const GatewayContext& context, std::optional<FieldDeclaration> goal,
-                        DeclarationChecks checks) {
+                        DeclarationChecks checks, DeclarationRequest request = {}) {
   const uint64_t id = generate_random_id();
-  const auto driver =
-      std::make_shared<Driver>(id, std::move(goal), Clock::now() + kMaxQueueDuration, std::move(checks));
+  const auto driver = std::make_shared<Driver>(id, std::move(goal), Clock::now() + kMaxQueueDuration,
+                                               std::move(checks), request);
   spawn_task(context.cluster_loop, send_heartbeats(context, driver, id));
   Driver::Action action = Driver::ReadFirstShard{};
   while (!std::holds_alternative<Driver::Finish>(action)) {
@@ -125,8 +125,9 @@ Task<> commit_fence(const GatewayContext& context, Callback<void(Status)> on_don
 }  // namespace
 
 Task<Status> declare_field(const GatewayContext& context, FieldDeclaration declaration,
-                           DeclarationChecks checks) {
-  return run_on_cluster_loop(context, run_driver(context, std::move(declaration), std::move(checks)));
+                           DeclarationChecks checks, DeclarationRequest request) {
+  return run_on_cluster_loop(context,
+                             run_driver(context, std::move(declaration), std::move(checks), request));
 }
 
 void fence_declarations(const GatewayContext& context, Callback<void(Status)> on_done) {

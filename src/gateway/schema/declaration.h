@@ -9,7 +9,7 @@ namespace driftless {
 // Returns once every shard has the declaration, or none. Once it is pending, it continues if the client
 // disconnects. The checks run on the cluster loop. The context must have a topology.
 Task<Status> declare_field(const GatewayContext& context, FieldDeclaration declaration,
-                           DeclarationChecks checks);
+                           DeclarationChecks checks, DeclarationRequest request = {});
 
 // After a success, no declaration commits on a DeclarationChecks::check_access() that preceded the call.
 // Thread-safe. on_done runs on the cluster loop. The context must have a topology.

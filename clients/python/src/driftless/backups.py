@@ -154,7 +154,7 @@ class BackupMethods:
                 f"/v1/backups/{action}",
                 encode_json(body | {"repository": location}),
                 timeout_s=STEP_TIMEOUT_S,
-                unkeyed_change=None if action in ("list", "verify") else "repeatable",
+                is_unkeyed_change=action not in ("list", "verify"),
             )
             with continue_change(has_started):
                 reply = await self._transport.send_request(request)

@@ -49,14 +49,16 @@ class Request:
     path: str
     body: bytes | None = None
     idempotency_key: str | None = None
-    """Set for every write of passages."""
+    """Set for every write of passages, walls or declarations."""
     timeout_s: float = 15.0
     """The longest silence of one gateway. A gateway itself retries a write for 10 s."""
     headers: dict[str, str] = field(default_factory=dict, hash=False)
     ids: Sequence[str] | None = field(default=None, hash=False)
     """The passage or document that each line of a write changes. None for a change by filter."""
-    unkeyed_change: Literal["repeatable", "at_most_once"] | None = None
-    """Set for a change whose repetition no gateway recognizes. at_most_once if that could undo a later change."""
+    subject: Literal["passages", "walls", "schema"] = "passages"
+    """What a write changes. One of walls or of the schema is sent at most once, since 0.3.0 ignores its key."""
+    is_unkeyed_change: bool = False
+    """Set for a change whose repetition no gateway recognizes, and that is safe to repeat."""
     is_rate_limit_expected: bool = False
     """Whether the retry timeout starts only after the first Retry-After."""
     may_hedge: bool = False

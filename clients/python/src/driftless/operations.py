@@ -414,9 +414,7 @@ class Operations(BackupMethods, SearchListMethods, WallMethods, ABC):
         After timeout_s, raises a TimeoutError that names the awaited replicas. The erasure continues.
         """
         deadline = time.monotonic() + timeout_s
-        erasure = await self._transport.send_request(
-            Request("POST", "/v1/erasures", unkeyed_change="repeatable")
-        )
+        erasure = await self._transport.send_request(Request("POST", "/v1/erasures", is_unkeyed_change=True))
         while not erasure["done"]:
             if time.monotonic() >= deadline:
                 raise TimeoutError(
@@ -449,7 +447,7 @@ class Operations(BackupMethods, SearchListMethods, WallMethods, ABC):
     async def finalize_upgrade(self) -> int:
         """Ends a rolling upgrade, which prevents a rollback. Returns the cluster version. Needs an admin key."""
         reply = await self._transport.send_request(
-            Request("POST", "/v1/cluster/finalize-upgrade", unkeyed_change="repeatable")
+            Request("POST", "/v1/cluster/finalize-upgrade", is_unkeyed_change=True)
         )
         return int(reply["cluster_version"])
 
@@ -460,9 +458,7 @@ class Operations(BackupMethods, SearchListMethods, WallMethods, ABC):
         """
         deadline = time.monotonic() + timeout_s
         body = encode_json({"shard_count": shard_count})
-        await self._transport.send_request(
-            Request("POST", "/v1/shards/split", body, unkeyed_change="repeatable")
-        )
+        await self._transport.send_request(Request("POST", "/v1/shards/split", body, is_unkeyed_change=True))
         with continue_change():
             # The state lacks the field while no controller answers.
             while (
@@ -480,8 +476,9 @@ class Operations(BackupMethods, SearchListMethods, WallMethods, ABC):
                 method,
                 make_schema_path(field),
                 body,
-                timeout_s=CHANGE_TIMEOUT_S,
-                unkeyed_change="at_most_once",
+                str(uuid.uuid4()),
+                CHANGE_TIMEOUT_S,
+                subject="schema",
             )
         )
 

@@ -19,6 +19,8 @@ MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 1.0
 # After a cancellation with one of these statuses, the original request changes nothing.
 FINAL_STATUSES = (400, 403, 409, 412, 413)
+# From this version on, a change of a wall or a declaration can be cancelled.
+MIN_CANCELLING_CLUSTER_VERSION = 2
 # task.cancel() takes effect when the task next runs. Each wait_for or task group around it adds an iteration or two.
 MAX_CANCELLATION_ITERATION_COUNT = 64
 
@@ -107,11 +109,11 @@ class Transport:
                 self._abandoned_writes.discard(request)
                 return attempt.reply
             is_outcome_unknown |= attempt.is_outcome_unknown
-            if attempt.rejection is not None or (
-                is_outcome_unknown and request.unkeyed_change == "at_most_once"
-            ):
+            if attempt.rejection is not None or (is_outcome_unknown and request.subject != "passages"):
                 break
-        if request.unkeyed_change is not None and is_outcome_unknown:
+        if is_outcome_unknown and request.subject != "passages":
+            self.abandon_write(request)
+        if is_outcome_unknown and (request.is_unkeyed_change or request.subject != "passages"):
             raise UnknownOutcomeError(str(attempt.rejection or attempt.failure))
         is_final = attempt.rejection is not None and attempt.rejection.status in FINAL_STATUSES
         # A rejection says nothing about an earlier attempt of the same write.
@@ -139,7 +141,11 @@ class Transport:
     async def send_attempt(self, gateway_index: int, request: Request) -> Attempt:
         gateway = self._gateways[gateway_index]
         for abandoned in () if request.idempotency_key is None else self._abandoned_writes.copy():
-            if abandoned != request and may_overlap(request.ids, abandoned.ids):
+            if (
+                abandoned != request
+                and abandoned.subject == request.subject
+                and may_overlap(request.ids, abandoned.ids)
+            ):
                 failure = await self._cancel_write(gateway, abandoned, request.ids)
                 if failure is not None:
                     message = f"cannot cancel an earlier write with an unknown outcome: {failure.failure}"
@@ -161,6 +167,14 @@ class Transport:
         self, gateway: Gateway, abandoned: Request, ids: Sequence[str] | None
     ) -> Attempt | None:
         """Returns the failed attempt if the abandoned write may still change one of ids."""
+        if abandoned.subject != "passages":
+            state = await gateway.send_request(Request("GET", "/v1/cluster"))
+            if state.reply is None:
+                return state
+            # A gateway of 0.3.0 would ignore the header, and make the change.
+            if state.reply.get("cluster_version", 1) < MIN_CANCELLING_CLUSTER_VERSION:
+                self._abandoned_writes.discard(abandoned)
+                return None
         attempt = await gateway.send_request(
             replace(abandoned, headers=abandoned.headers | {"Cancel-Request": "true"})
         )

@@ -1,5 +1,6 @@
 """The client's methods for named walls."""
 
+import uuid
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from urllib.parse import quote
@@ -68,5 +69,5 @@ class WallMethods:
 
     async def _change_walls(self, method: str, path: str, body: bytes | None = None) -> None:
         await self._transport.send_request(
-            Request(method, path, body, timeout_s=CHANGE_TIMEOUT_S, unkeyed_change="at_most_once")
+            Request(method, path, body, str(uuid.uuid4()), CHANGE_TIMEOUT_S, subject="walls")
         )
