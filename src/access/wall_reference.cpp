@@ -43,9 +43,12 @@ Result<ReferencedWalls> take_walls(std::string_view& rest, const WallTable& tabl
   if (!table.includes_state(digest) || (!id.empty() && !key_wall)) {
     return make_error(ErrorCode::kUnavailable, "the node has not received the gateway's walls yet");
   }
-  return ReferencedWalls{std::move(key_wall), digest_text.ends_with(kPinnedSuffix)
-                                                  ? table.find_recent_index(digest)
-                                                  : table.get_index()};
+  const WallIndexPointer* named_walls =
+      digest_text.ends_with(kPinnedSuffix) ? table.find_recent_index(digest) : &table.get_index();
+  if (named_walls == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "{}", kSkippedWallsRejection);
+  }
+  return ReferencedWalls{std::move(key_wall), *named_walls};
 }
 
 }  // namespace

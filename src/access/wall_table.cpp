@@ -10,7 +10,9 @@ constexpr size_t kMaxKnownDigestCount = 16384;
 // A gateway with a lease is at most 3 s behind.
 constexpr size_t kMaxSentDigestCount = 256;
 // Each keeps the buckets that the next change has copied.
-constexpr size_t kMaxPreviousIndexCount = 16;
+constexpr size_t kMaxPreviousIndexCount = 32;
+// In a merge of up to this many walls, each revision gets its own state, which a gateway may have pinned.
+constexpr size_t kMaxStepwiseWallCount = 16;
 
 }  // namespace
 
@@ -26,9 +28,12 @@ bool WallTable::lacks_record(const proto::WallRecord& record) const {
 void WallTable::merge_walls(std::span<const NamedWallPointer> walls,
                             std::span<const uint64_t> sender_digests) {
   std::shared_ptr<WallIndex> index;
+  uint64_t revision = 0;
   for (const NamedWallPointer& wall : walls) {
     if (lacks_record(wall->get_record())) {
-      if (!index) {
+      const bool is_new_revision =
+          std::exchange(revision, wall->get_record().revision()) != wall->get_record().revision();
+      if (!index || (is_new_revision && walls.size() <= kMaxStepwiseWallCount)) {
         previous_indexes_.push_front(index_);
         previous_indexes_.resize(std::min(previous_indexes_.size(), kMaxPreviousIndexCount));
         index_ = index = std::make_shared<WallIndex>(*index_);
@@ -44,12 +49,12 @@ void WallTable::merge_walls(std::span<const NamedWallPointer> walls,
   record_digest(index_->get_digest());
 }
 
-const WallIndexPointer& WallTable::find_recent_index(uint64_t digest) const {
+const WallIndexPointer* WallTable::find_recent_index(uint64_t digest) const {
   if (digest == index_->get_digest()) {
-    return index_;
+    return &index_;
   }
   const auto previous = std::ranges::find(previous_indexes_, digest, &WallIndex::get_digest);
-  return previous == previous_indexes_.end() ? index_ : *previous;
+  return previous == previous_indexes_.end() ? nullptr : &*previous;
 }
 
 void WallTable::record_digest(uint64_t digest) {

@@ -26,8 +26,8 @@ class WallTable {
 
   // True only if this table has every record, or a later one, of the table whose index had that digest.
   bool includes_state(uint64_t digest) const { return digest == 0 || known_digests_.contains(digest); }
-  // Returns the index with that digest if it is one of this table's latest few, and otherwise get_index().
-  const WallIndexPointer& find_recent_index(uint64_t digest) const;
+  // Returns the index with that digest if it is one of this table's latest few, and otherwise null.
+  const WallIndexPointer* find_recent_index(uint64_t digest) const;
 
   // Keys with the same filter_text share the result.
   std::shared_ptr<const KeyWall> store_key_wall(std::string filter_text);

@@ -59,7 +59,9 @@ std::string FilterBinder::bind_grouping(std::string_view field) {
 
 Result<std::string> FilterBinder::bind_filter(json::value filter, const DateOrderRules& date_order) {
   DRIFTLESS_RETURN_IF_ERROR(check_decomposed_length("filter", filter));
-  convert_operands(filter, date_order);
+  DateOrderRules bound_date_order = date_order;
+  bound_date_order.schema = schema_;
+  convert_operands(filter, bound_date_order);
   Status status;
   visit_conditions(filter, [&](std::string_view field, json::value& operand) {
     if (has_type(operand)) {

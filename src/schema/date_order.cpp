@@ -13,6 +13,7 @@
 #include "common/unicode.h"
 #include "schema/attribute.h"
 #include "schema/month_names.h"
+#include "schema/schema.h"
 
 namespace driftless {
 namespace {
@@ -157,8 +158,11 @@ FieldConversion find_conversion(const DateOrderRules& rules, std::string_view fi
   }
   const auto named = rules.field_conversions.empty() ? rules.field_conversions.end()
                                                      : rules.field_conversions.find(encode_field(field));
-  return named == rules.field_conversions.end() ? FieldConversion{rules.default_conversion}
-                                                : FieldConversion{named->second, /*is_named=*/true};
+  if (named != rules.field_conversions.end()) {
+    return {named->second, /*is_named=*/true};
+  }
+  const bool is_keyword = rules.schema && rules.schema->get_type(field).get_kind() == FieldKind::kKeyword;
+  return {is_keyword ? DateConversion() : rules.default_conversion};
 }
 
 Result<std::optional<json::value>> convert_dates(std::string_view field, const json::value& value,

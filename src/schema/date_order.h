@@ -3,6 +3,7 @@
 
 #include <boost/json/fwd.hpp>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -11,6 +12,8 @@
 #include "schema/date.h"
 
 namespace driftless {
+
+class Schema;
 
 // The request header that carries the input of parse_date_order().
 inline constexpr std::string_view kDateOrderHeader = "Date-Order";
@@ -24,6 +27,9 @@ struct DateConversion {
 struct DateOrderRules {
   DateConversion default_conversion;
   std::map<std::string, DateConversion> field_conversions;  // By encode_field().
+  // May be null. default_conversion leaves the fields that it declares as keywords, which match only as
+  // written.
+  std::shared_ptr<const Schema> schema;
 
   bool is_empty() const { return !default_conversion.order && field_conversions.empty(); }
 };

@@ -308,6 +308,12 @@ Task<Result<std::string>> serve_change(const GatewayContext& context, const ApiR
   if (status && !coordinator.get_attempt().is_retry()) {
     const Result<Refusal> refusal =
         co_await review_change(context, request, *selection, *change, coordinator);
+    // Both report what the shards have read, perhaps of a passage that was written behind a later wall.
+    if ((selection->is_dry_run || !refusal) && request.caller.get_visibility) {
+      if (const Status walls = request.caller.check_walls(/*replaces_metadata=*/false); !walls) {
+        co_return make_error(ErrorCode::kUnavailable, "{}", walls.error().message);
+      }
+    }
     if (selection->is_dry_run) {
       co_return refusal.map([&](const Refusal& reason) {
         return report_dry_run(request, route, coordinator.get_attempt(), reason);

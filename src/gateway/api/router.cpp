@@ -8,8 +8,10 @@
 #include <set>
 
 #include "access/visibility.h"
+#include "access/wall_reference.h"
 #include "common/exception_report.h"
 #include "common/text.h"
+#include "gateway/api/date_order_schema.h"
 #include "gateway/api/key_response.h"
 #include "gateway/api/migration_guard.h"
 #include "gateway/limits/route_limiter.h"
@@ -24,6 +26,9 @@ constexpr size_t kMaxQuotedPathBytes = 200;
 constexpr size_t kMaxPublicBodyBytes = 0;
 // What a sender may upload while its credentials are being refreshed.
 constexpr size_t kMaxUnverifiedBodyBytes = size_t{64} << 10;
+
+// In the audit log, for a read that has stopped because its client has disconnected. nginx logs the same.
+constexpr int kAbandonedReadStatus = 499;
 
 size_t get_body_limit(const Route& route) {
   return route.role == Role::kNone ? kMaxPublicBodyBytes : route.max_body_bytes;
@@ -60,10 +65,10 @@ Status check_cancellation_header(const Route& route, const HttpRequest& request)
   if (route.is_cancellable || find_header(request.headers, kCancellationHeader).empty()) {
     return {};
   }
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "{} {} cannot be cancelled: the header {} applies only to writes of passages and documents",
-      route.method, route.path, kCancellationHeader);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} {} cannot be cancelled: the header {} applies only to writes of passages, documents, "
+                    "walls and declarations",
+                    route.method, route.path, kCancellationHeader);
 }
 
 HttpResponse make_no_route_response(std::string_view method, std::string_view path,
@@ -90,14 +95,18 @@ HttpResponse make_no_route_response(std::string_view method, std::string_view pa
 }
 
 Task<HttpResponse> withhold_until_audited(std::shared_ptr<AuditRecord> audit, AuditDurability durability,
-                                          Task<HttpResponse> handler, bool may_have_secret) {
+                                          Task<HttpResponse> handler, bool may_have_secret,
+                                          std::stop_token read_disconnect) {
   HttpResponse response = co_await std::move(handler);
   // A message can name a stored passage, and quote its metadata.
   if (response.status >= get_http_status(ErrorCode::kInvalidArgument)) {
     audit->add_string("error", parse_error_response(response).message);
   }
-  const Status status = co_await await_callback<Status>(
-      [&](auto on_done) { audit->finish(response.status, durability, std::move(on_done)); });
+  const bool is_abandoned =
+      response.status == get_http_status(ErrorCode::kTimeout) && read_disconnect.stop_requested();
+  const Status status = co_await await_callback<Status>([&](auto on_done) {
+    audit->finish(is_abandoned ? kAbandonedReadStatus : response.status, durability, std::move(on_done));
+  });
   if (!status) {
     co_return make_error_response_with_secret(
         status.error(), may_have_secret ? parse_json(response.body).value_or(nullptr) : nullptr);
@@ -105,9 +114,12 @@ Task<HttpResponse> withhold_until_audited(std::shared_ptr<AuditRecord> audit, Au
   co_return response;
 }
 
+// read_disconnect is HttpRequest::disconnect for a read. The 503 of a write means an unknown outcome.
 Task<HttpResponse> add_auditing(std::shared_ptr<AuditRecord> audit, AuditDurability durability,
-                                Task<HttpResponse> handler, bool may_have_secret = false) {
-  return audit ? withhold_until_audited(std::move(audit), durability, std::move(handler), may_have_secret)
+                                Task<HttpResponse> handler, bool may_have_secret = false,
+                                std::stop_token read_disconnect = {}) {
+  return audit ? withhold_until_audited(std::move(audit), durability, std::move(handler), may_have_secret,
+                                        std::move(read_disconnect))
                : std::move(handler);
 }
 
@@ -130,6 +142,10 @@ Task<HttpResponse> withhold_unless_authorized(std::function<Status()> check_cred
                                               Task<HttpResponse> handler) {
   HttpResponse response = co_await std::move(handler);
   const Status status = check_credentials();
+  if (status && response.status == get_http_status(ErrorCode::kInvalidArgument) &&
+      mentions_skipped_walls(response.body)) {
+    co_return make_error_response({ErrorCode::kUnavailable, std::string(kSkippedWallsRejection)});
+  }
   if (status || response.status == get_http_status(ErrorCode::kUnauthenticated)) {
     co_return response;
   }
@@ -220,6 +236,9 @@ Router::Router(const GatewayContext& context)
 Router::~Router() = default;
 
 void Router::add_route(Route route) {
+  if (route.role == Role::kWrite && route.method != "DELETE") {
+    route.handler = add_date_order_schema(context_, std::move(route.handler));
+  }
   auto limiter = std::make_unique<RouteLimiter>(context_, route);
   ApiHandler migration_handler = migration_guard_->wrap_handler(route);
   entries_.push_back({std::move(route), std::move(limiter), std::move(migration_handler)});
@@ -339,8 +358,15 @@ Task<HttpResponse> Router::repeat_if_restricted(HttpRequest request, Match match
   HttpResponse response = co_await run_request(request, std::move(match));
   for (int attempt_count = 1;
        attempt_count < kMaxAttemptCount && response.status == get_http_status(ErrorCode::kUnavailable) &&
-       has_outdated_walls && has_outdated_walls();
+       has_outdated_walls;
        ++attempt_count) {
+    if (!has_outdated_walls()) {
+      if (!mentions_skipped_walls(response.body)) {
+        break;
+      }
+      // This gateway gets the node's later walls from their sender, or with the renewal of its lease.
+      co_await sleep_for(std::chrono::milliseconds(1 << attempt_count));
+    }
     tl::expected<Match, HttpResponse> next_match = match_request(request);
     if (!next_match) {
       break;
@@ -356,6 +382,8 @@ Task<HttpResponse> Router::run_request(HttpRequest http_request, Match match) co
   const ApiHandler& api_handler = migration_guard_->is_active() ? migration_handler : route.handler;
   std::shared_ptr<AuditRecord> audit = match.caller.audit;
   std::function<Status()> check_credentials = match.caller.check_credentials;
+  std::stop_token read_disconnect =
+      audit && route.role == Role::kRead ? http_request.disconnect : std::stop_token();
   const size_t query_start = http_request.target.find('?');
   std::string query_string =
       query_start == std::string::npos ? "" : http_request.target.substr(query_start + 1);
@@ -365,7 +393,8 @@ Task<HttpResponse> Router::run_request(HttpRequest http_request, Match match) co
       estimate_search_bytes(request.http.body) <= kMaxInlineFilterBytes) {
     return add_auditing(std::move(audit), route.audit_durability,
                         add_final_authorization(route, std::move(check_credentials),
-                                                run_api_handler(api_handler, std::move(request))));
+                                                run_api_handler(api_handler, std::move(request))),
+                        /*may_have_secret=*/false, std::move(read_disconnect));
   }
   TaskExecutor executor = limiter->make_executor(request);
   Task<HttpResponse> limited_handler = limiter->run_handler(api_handler, std::move(request));
@@ -376,7 +405,7 @@ Task<HttpResponse> Router::run_request(HttpRequest http_request, Match match) co
       std::move(executor),
       add_auditing(std::move(audit), route.audit_durability,
                    add_final_authorization(route, std::move(check_credentials), std::move(handler)),
-                   is_admin_command(route)));
+                   is_admin_command(route), std::move(read_disconnect)));
 }
 
 HttpResponse make_json_response(Result<std::string> body) {

@@ -20,6 +20,7 @@ struct GatewayContext;
 class MigrationGuard;
 class RateLimiter;
 class RouteLimiter;
+class Schema;
 class Visibility;
 class WallGuard;
 
@@ -66,6 +67,8 @@ struct ApiRequest {
   Caller caller;
   // Set if the route accepts a JSON array, and the body as it was sent does not start with an object.
   bool requires_acknowledged_line = false;
+  // The current schema, if this is a write whose header Date-Order has an order without a field name.
+  std::shared_ptr<const Schema> date_order_schema;
 };
 
 // Sends the response. Call it once, from any thread.
@@ -151,7 +154,8 @@ class Router {
   std::optional<Task<>> refresh_credentials(const HttpRequest& request, const HttpResponse& refusal) const;
   Task<HttpResponse> dispatch_after(Task<> refresh, HttpRequest request) const;
   Task<HttpResponse> dispatch_match(HttpRequest request, tl::expected<Match, HttpResponse> match) const;
-  // A read is repeated if a wall has begun to hide more from its caller meanwhile.
+  // A read is repeated if a wall has begun to hide more from its caller meanwhile, or if a node has
+  // rejected its state of the walls.
   Task<HttpResponse> repeat_if_restricted(HttpRequest request, Match match) const;
   Task<HttpResponse> run_request(HttpRequest request, Match match) const;
   // Returns the route that the request's sender may call, or the refusal.

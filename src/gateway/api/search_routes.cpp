@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "access/wall_reference.h"
 #include "common/concurrency/concurrent_tasks.h"
 #include "common/json.h"
 #include "common/text.h"
@@ -138,6 +139,10 @@ class SearchHandler {
       }
       if (call.disconnect.stop_requested()) {
         co_return make_error(ErrorCode::kTimeout, "the client has disconnected");
+      }
+      // The router repeats the whole request.
+      if (!result && mentions_skipped_walls(result.error().message)) {
+        co_return tl::unexpected(result.error());
       }
       if (result && answer_bytes != 0 && answer_bytes + result->size() > kMaxSearchListBytes) {
         is_full = true;

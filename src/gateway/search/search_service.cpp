@@ -229,7 +229,10 @@ Task<Result<SearchAnswer>> SearchService::search_with_retries(std::shared_ptr<co
     if (answer || !is_retryable(answer.error())) {
       co_return answer;
     }
-    if (Clock::now() + 2 * backoff >= deadline || request->cancellation.stop_requested()) {
+    if (request->cancellation.stop_requested()) {
+      co_return make_error(ErrorCode::kTimeout, "the client has disconnected");
+    }
+    if (Clock::now() + 2 * backoff >= deadline) {
       const Error& cause = answer.error();
       co_return make_error(cause.code == ErrorCode::kTimeout ? cause.code : ErrorCode::kUnavailable,
                            "no verified answer within timeout_ms={}: {}", request->timeout.count(),

@@ -56,7 +56,8 @@ std::string describe_date_order_effect(
   const auto describe_values = [&](const DateOrderRules& rules) {
     return parse_values(rules).map(canonicalize_json).value_or("refused");
   };
-  const std::string values = describe_values(date_order);
+  // The schema may change before a retry.
+  const std::string values = describe_values({date_order.default_conversion, date_order.field_conversions});
   return values == describe_values(DateOrderRules()) ? "" : "\n" + values;
 }
 

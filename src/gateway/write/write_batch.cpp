@@ -2,9 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <absl/strings/match.h>
-#include <fmt/ranges.h>
-
 #include "access/stored_wall_values.h"
 #include "access/wall_guard.h"
 #include "common/cluster_version.h"
@@ -70,15 +67,10 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
                       make_printable(abbreviate_text(cancellation, 80)));
   }
   DRIFTLESS_RETURN_IF_ERROR(parse_wall_removal(find_header(request.http.headers, kWallRemovalHeader)));
-  std::vector<std::string> date_order_lines;
-  for (const auto& [name, value] : request.http.headers) {
-    if (absl::EqualsIgnoreCase(name, std::string(kDateOrderHeader))) {
-      date_order_lines.push_back(value);
-    }
-  }
-  return parse_date_order(fmt::to_string(fmt::join(date_order_lines, ",")))
-      .map([&](const DateOrderRules& date_order) {
-        return WriteOrigin{request.caller, std::string(key), date_order, is_cancellation(request)};
+  return parse_date_order(join_header_values(request.http.headers, kDateOrderHeader))
+      .map([&](DateOrderRules date_order) {
+        date_order.schema = request.date_order_schema;
+        return WriteOrigin{request.caller, std::string(key), std::move(date_order), is_cancellation(request)};
       });
 }
 

@@ -82,6 +82,55 @@ TEST(WallLoadTest, retry_deletes_the_copies_of_a_failed_load) {
   }
 }
 
+TEST(WallLoadTest, matter_stays_hidden_when_other_files_follow_interrupted_loads) {
+  const std::string hiding_filter = make_matter_record("a", 0).filter();
+  for (uint32_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    std::mt19937 random(seed);
+    WallTable table;
+    for (size_t load_index = 0; load_index < 6; ++load_index) {
+      std::vector<proto::WallRecord> walls;
+      for (size_t index = 0, hiding_index = random() % 3; index < 3; ++index) {
+        walls.push_back(
+            make_matter_record(std::to_string(index), index == hiding_index ? 0 : 1 + random() % 9));
+      }
+      size_t record_count = load_index % 5 == 0 ? SIZE_MAX : random() % 9;
+      for (std::vector<proto::WallRecord>& stage : plan_wall_load(*table.get_index(), walls)) {
+        std::ranges::shuffle(stage, random);
+        for (auto record = stage.begin(); record != stage.end() && record_count != 0;
+             ++record, --record_count) {
+          store_next_record(table, *record);
+          ASSERT_TRUE(load_index == 0 || list_wall_filters(*table.get_index()).contains(hiding_filter));
+        }
+      }
+    }
+    EXPECT_EQ(table.get_index()->list_active_records().size(), 3U);
+  }
+}
+
+TEST(WallStateTest, pinned_state_that_a_table_has_skipped_is_rebuilt_or_rejected) {
+  for (const std::string_view last_name : {"b", "a"}) {
+    WallTable sender;
+    store_next_record(sender, make_matter_record("a", 1));
+    const WallIndexPointer pinned_walls = sender.get_index();
+    store_next_record(sender, make_matter_record(last_name, 2));
+    std::vector<NamedWallPointer> walls;
+    for (const proto::WallRecord* record : sender.get_index()->list_active_records()) {
+      walls.push_back(std::make_shared<const NamedWall>(*record));
+    }
+    WallTable receiver;
+    receiver.merge_walls(walls, sender.list_recent_digests());
+    const Result<ResolvedReference> reference = resolve_wall_reference(
+        format_wall_reference({{"key:ann"}}, *pinned_walls, WallState::kPinned), receiver);
+    if (last_name == "b") {
+      EXPECT_EQ(reference.value().walls->get_digest(), pinned_walls->get_digest());
+    } else {
+      ASSERT_FALSE(reference);
+      EXPECT_EQ(reference.error().message, kSkippedWallsRejection);
+    }
+  }
+}
+
 TEST(WallStateTest, only_a_pinned_reference_gets_the_state_of_its_sender) {
   const Viewer viewer{{"key:ann"}};
   WallTable table;
