@@ -7,7 +7,7 @@ written after its wall had been acknowledged.
 
 **Cause.** Each node applied its own latest walls, and the gateway checked the walls again only for a caller whom none had excluded.
 
-**Fix.** A read pins the gateway's state of the walls, and a node keeps its last 16 states. The mark is a suffix of the digest, which 0.3.0 ignores and never sends, so it
+**Fix.** A read pins the gateway's state of the walls, and a node keeps its last 32 states. The mark is a suffix of the digest, which 0.3.0 ignores and never sends, so it
 needs no cluster version. After every read, the gateway looks for a wall that has begun to hide more from the caller, and then repeats the read, at most nine times.
 
 Two options were rejected unbuilt. A node that refuses every other digest fails all searches with a reference during each change. A gateway that repeats after any change
@@ -17,7 +17,10 @@ slows the callers whom the change does not concern.
 they match, so a long count fails if such walls arrive faster than it runs. Four clients searched while 150 such walls were created in 6 s, and during a load of 20,000: none of
 12,587 searches failed. Their medians were 2.7 and 2.6 ms (before: 2.7 and 2.7), and their p99 7.1 and 27 ms (6.2 and 33), in one run on a busy machine.
 
-**What remains.** A node that has skipped the pinned state, as when two changes reach it together, applies its latest, so forms can still mix. A dry run is a write
-request, which is neither pinned nor repeated. A wall that is created and deleted within one read is not noticed.
+**Skipped states and dry runs.** The first fix let a node apply its latest walls if it had skipped the pinned state. It now builds the state after each revision when up to 16 walls
+arrive together. It rejects any state that it lacks, and the gateway repeats the read after 2 to 512 ms. A flag in the replies would have needed a new field in each kind of read.
+A dry run has one form of the walls in its filter, but was not checked afterwards. It now gets a 503 if a new wall excludes its caller, as does a refusal that quotes what the shards have read.
+
+**What remains.** A node of 0.3.0 applies its latest walls, and nothing tells the gateway so. A wall that is created and deleted within one read is not noticed.
 
 **Tests.** `tests/security/test_overlapping_wall_changes.py`, and `WallStateTest` in `tests/unit/access/wall_load_test.cpp`.

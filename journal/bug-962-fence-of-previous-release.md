@@ -22,4 +22,4 @@ Until then, a declaration can overtake a revocation or a wall between its last c
 
 ## Tests
 
-It needs the real 0.3.0, so the suite has no test. The tester's script passes.
+`test_revocation_sends_no_fence_for_a_pending_declaration`. The tester's script, which needs the real 0.3.0, passes.

@@ -206,10 +206,10 @@ Status KeyStore::change_keys(const proto::KeyTableRequest& request) {
   DRIFTLESS_RETURN_IF_ERROR(keys);
   auto walls = plan_wall_change(*table_.get_wall_table().get_index(), request);
   DRIFTLESS_RETURN_IF_ERROR(walls);
-  auto outcome_writes = wall_requests_.prepare_writes(request.wall_request());
+  const auto outcome_writes = wall_requests_.prepare_writes(request.wall_request());
   DRIFTLESS_RETURN_IF_ERROR(outcome_writes);
   // An imported key must not be valid without the walls of its import.
-  DRIFTLESS_RETURN_IF_ERROR(commit_walls(std::move(*walls), std::move(*outcome_writes)));
+  DRIFTLESS_RETURN_IF_ERROR(commit_walls(std::move(*walls), *outcome_writes));
   return keys->empty() ? Status() : commit_keys(std::move(*keys));
 }
 

@@ -1,5 +1,0 @@
-"""Splits, moves and requests that stall."""
-
-import pytest
-
-pytestmark = pytest.mark.long
