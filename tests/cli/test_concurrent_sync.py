@@ -112,6 +112,8 @@ def test_file_that_returns_after_the_mark_keeps_its_document(workspace):
     result = sync_with_action(workspace, lambda: False, "/v1/update", is_after=True)
     assert result.returncode == -signal.SIGKILL
     workspace.write_file("room/b.txt", "Contract b.")
+    # The first sync removes the mark.
+    assert "1 documents unchanged, 0 deleted" in workspace.load_files(*ROOM_ARGUMENTS, "--sync").stdout
     assert "2 documents unchanged, 0 deleted" in workspace.load_files(*ROOM_ARGUMENTS, "--sync").stdout
     (directory / "b.txt").unlink()
     assert "1 documents unchanged, 1 deleted" in workspace.load_files(*ROOM_ARGUMENTS, "--sync").stdout

@@ -126,3 +126,28 @@ def test_attachment_does_not_stay_outside_a_wall_that_its_mail_gets_meanwhile(
     assert (result.returncode, len(workspace.list_documents())) == ((0, 3) if is_sync else (1, 2)), (
         result.stderr
     )
+
+
+def test_copy_of_an_attachment_that_the_same_sync_amends_gets_its_wall(workspace, walled_secret):
+    write_mail(workspace, "room/mail.eml", "Please sign.", terms_txt="Globex sells a mill.\n")
+    workspace.run_command(*SYNC_ARGUMENTS)
+    for document_id in ("room/mail.eml", "room/mail.eml/terms.txt"):
+        set_access(workspace, document_id)
+    write_mail(workspace, "room/mail.eml", "Please sign.", terms_txt="Globex sells a mill. Signed.\n")
+    workspace.write_file("room/terms.txt", "Globex sells a mill. Signed.\n")
+    workspace.run_command(*SYNC_ARGUMENTS)
+    assert list_access(workspace)["room/terms.txt"] == "restricted"
+
+
+def test_swap_of_mails_stores_no_attached_copy_outside_its_wall(workspace, walled_secret):
+    write_mail(workspace, "room/2.eml", "Lunch?")
+    workspace.run_command(*SYNC_ARGUMENTS)
+    write_mail(workspace, "room/1.eml", "Please sign.", terms_txt=SECRET)
+    assert workspace.load_files("room", access="open", check=False).returncode == 1
+    first_path, second_path = (workspace.directory / f"room/{number}.eml" for number in (1, 2))
+    first_bytes = first_path.read_bytes()
+    first_path.write_bytes(second_path.read_bytes())
+    second_path.write_bytes(first_bytes)
+    workspace.run_command(*SYNC_ARGUMENTS)
+    assert list_access(workspace)["room/2.eml/terms.txt"] == "restricted"
+    assert not is_exposed(workspace, walled_secret)

@@ -58,3 +58,12 @@ def test_renamed_file_of_a_deleted_document_stays_behind_its_wall(workspace, wal
     (workspace.directory / "share/acme/deal.txt").rename(workspace.directory / "share/acme/signed.txt")
     workspace.load_files("share", "--sync", client="none", check=False)
     assert workspace.count_passages(walled_secret) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 514: a copy gets no declared wall")
+def test_renamed_file_of_a_subdirectory_load_stays_behind_its_wall(workspace, walled_secret):
+    workspace.write_file("share/plant/terms.txt", "Acme sells a mill.")
+    workspace.load_files("share/plant", client="acme")
+    (workspace.directory / "share/plant/terms.txt").rename(workspace.directory / "share/plant/signed.txt")
+    workspace.load_files("share", "--sync", client="none", check=False)
+    assert workspace.count_passages(walled_secret) == 0

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "access/declared_fields.h"
 #include "cli/loading/earlier_reader.h"
 #include "common/json.h"
 #include "common/passages/document_hash.h"
@@ -19,6 +20,11 @@ namespace json = boost::json;
 
 std::string get_suffix(const FileDocument& document) {
   return document.attachment_name.empty() ? "" : "/" + document.attachment_name;
+}
+
+bool declares_nothing(const ListedDocument& document) {
+  return document.load_id.empty() && document.record.is_partial && !document.has_wall_on_id &&
+         document.record.declared_fields == format_declared_fields("");
 }
 
 // Builds the lines of one file.
@@ -119,6 +125,8 @@ class FileLineBuilder {
     // later one.
     if (keeps_metadata || (file_.is_partial && base != nullptr && !base->record.declared_fields.empty())) {
       record.declared_fields = base->record.declared_fields;
+    } else if (file_.load_id.empty()) {  // No sync lists it, so only a later wall protects its renamed file.
+      record.declared_fields = format_declared_fields("");
     }
     return record;
   }
@@ -182,7 +190,8 @@ class FileLineBuilder {
       }
     }
     std::erase_if(documents, [&](const auto& entry) {
-      return entry.first == nullptr ||
+      // Two arguments have the values that were typed for each.
+      return entry.first == nullptr || (file_.load_id.empty() && declares_nothing(*entry.first)) ||
              repeats_later_wall(file_.converted_metadata, *entry.first, rules_.wall_fields);
     });
     return documents;
@@ -207,6 +216,12 @@ class FileLineBuilder {
     }
     for (const auto& [document, relation] : documents) {
       context = fmt::format("the file {} {}, which has a later wall: ", relation, document->id);
+      if (document->has_mixed_metadata) {
+        return make_error(ErrorCode::kConflict,
+                          "{}: {}its passages differ in their metadata: make them equal with an update, or "
+                          "load the file by itself with --allow-wall-removal",
+                          file_.path + suffix, context);
+      }
       json::object values = select_later_wall_values(*document, declared, rules_.wall_fields);
       json::object metadata = parse_metadata(document->metadata);
       for (const std::string_view field : {kDocumentField, kSourceField, kAttachmentField}) {
@@ -261,6 +276,18 @@ class FileLineBuilder {
     return texts;
   }
 
+  // Predicts hash_undeclared_fields() of a moved document. An error only makes it count as changed.
+  std::string hash_copied_fields(const ListedDocument& origin, json::object fields,
+                                 bool keeps_metadata) const {
+    const json::object later_values = select_later_wall_values(origin, {}, rules_.wall_fields);
+    for (const auto& [name, value] : parse_metadata(keeps_metadata ? "" : file_.converted_metadata)) {
+      if (!later_values.contains(name)) {
+        fields[name] = value;
+      }
+    }
+    return hash_undeclared_fields(fields, file_);
+  }
+
   std::vector<std::string> list_line_ids(const std::string& suffix) const {
     if (suffix.empty() && write_.replaced == nullptr && !options_.new_ids.empty()) {
       return options_.new_ids;
@@ -305,6 +332,11 @@ class FileLineBuilder {
     json::object amendment;
     std::optional<json::object> base_metadata = make_base(suffix, base, record, keeps_metadata);
     DRIFTLESS_RETURN_IF_ERROR(add_walls_of_copies(suffix, base_metadata, line.context));
+    if (predecessor != nullptr) {
+      record.copied_fields_hash = predecessor == replaced
+                                      ? replaced->record.copied_fields_hash
+                                      : hash_copied_fields(*predecessor, *base_metadata, keeps_metadata);
+    }
     if (base_metadata) {
       amendment["base"] = std::move(*base_metadata);
     }
@@ -321,6 +353,12 @@ class FileLineBuilder {
         has_file_bytes(predecessor) ? read_amended_texts(*predecessor, record, converted)
                                     : std::vector<std::string>();
     DRIFTLESS_RETURN_IF_ERROR(amended_texts);
+    if (predecessor != nullptr) {
+      record.copied_text_hash = predecessor == replaced ? replaced->record.copied_text_hash
+                                : amended_texts->empty()
+                                    ? record.text_hash
+                                    : format_text_hash(hash_document_texts(*amended_texts));
+    }
 
     append_json(line.json = R"({"id":)", json::array(line.ids.begin(), line.ids.end()));
     append_passages_member(line.json += ',', amended_texts->empty() ? texts : *amended_texts);

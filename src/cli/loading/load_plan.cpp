@@ -72,6 +72,27 @@ bool have_equal_user_fields(const ListedDocument& left, const ListedDocument& ri
   return is_subset(left_fields, right_fields) && is_subset(right_fields, left_fields);
 }
 
+// Whether replacing discarded by kept, two documents of one move, loses a text other than copied_text_hash,
+// or a value.
+bool loses_changes(const ListedDocument& kept, const ListedDocument& discarded,
+                   std::string_view copied_text_hash) {
+  const json::object kept_fields = parse_metadata(kept.metadata);
+  return (is_amended(discarded) && discarded.text_hash != copied_text_hash &&
+          discarded.text_hash != kept.text_hash) ||
+         std::ranges::any_of(parse_metadata(discarded.metadata), [&](const auto& member) {
+           const json::value* value = kept_fields.if_contains(member.key());
+           return is_user_field(member.key()) && value != nullptr && *value != member.value();
+         });
+}
+
+// Whether copy has changed since a move wrote it, and origin lacks that change.
+bool is_ahead_of_origin(const ListedDocument& copy, const ListedDocument& origin, const SourceFile& file) {
+  const bool has_changed =
+      copy.text_hash != copy.record.copied_text_hash ||
+      hash_undeclared_fields(parse_metadata(copy.metadata), file) != copy.record.copied_fields_hash;
+  return has_changed && loses_changes(origin, copy, copy.record.copied_text_hash);
+}
+
 // Whether an edit of file may keep a value of stored that a new document of file would lack.
 bool has_values_to_keep(const StoredFile& stored, const SourceFile& file, const WallFields& wall_fields) {
   const json::object declared = parse_metadata(file.converted_metadata);
@@ -265,6 +286,17 @@ class LoadPlanner {
         if (is_own_newer) {
           continue;
         }
+        if (own_document != nullptr && was_copied_from(own, linked) &&
+            is_ahead_of_origin(*own_document, document, *state.file)) {
+          if (loses_changes(*own_document, document, own_document->record.copied_text_hash) ||
+              !repeats_later_wall(own_document->metadata, document, rules_.wall_fields)) {
+            state.refusal = fmt::format(
+                "the file has moved from {0} to {1}, and both documents have changed since then: make them "
+                "equal, or run delete --filter document=ID for the outdated one",
+                document.id, own_document->id);
+          }
+          continue;
+        }
         if (chosen.document == own_document ||
             !repeats_later_wall(chosen.document->metadata, document, rules_.wall_fields)) {
           is_ambiguous |= chosen.document != own_document &&
@@ -349,7 +381,14 @@ class LoadPlanner {
       for (const auto& [suffix, document] : origin->stored->documents) {
         const StoredFile*& chosen = chosen_files.try_emplace(suffix, origin->stored).first->second;
         const ListedDocument& chosen_document = *chosen->find_document(suffix);
-        // A document that has changed since it was copied is newer than its copy.
+        // A document that has changed since it was copied is newer than its copy, unless that has changed
+        // too.
+        if ((was_copied_from(*chosen, *origin->stored) &&
+             is_ahead_of_origin(chosen_document, document, *state.file)) ||
+            (was_copied_from(*origin->stored, *chosen) &&
+             is_ahead_of_origin(document, chosen_document, *state.file))) {
+          return false;
+        }
         if (was_copied_from(*chosen, *origin->stored) &&
             repeats_later_wall(document.metadata, chosen_document, rules_.wall_fields)) {
           chosen = origin->stored;
@@ -479,6 +518,12 @@ class LoadPlanner {
     }
     if (!state.occupant->has_moved() || state.file->resembles_stored_text) {
       walled_files_[state.file->bytes_digest].push_back({state.occupant->stored});
+      for (const auto& [suffix, digest] : state.file->attachment_digests) {
+        const ListedDocument* attachment = state.occupant->stored->find_document(suffix);
+        if (attachment != nullptr && attachment->has_later_wall) {
+          walled_files_[digest].push_back({state.occupant->stored, suffix});
+        }
+      }
     } else {
       undecided_files_[state.file->bytes_digest] = state.file;
     }
@@ -610,16 +655,19 @@ class LoadPlanner {
         })) {
       write.generation = choose_generation(file.id, file, write.generation);
     }
-    const bool has_new_bytes = !state.has_stayed && state.origins.empty();
+    add_write(std::move(write), /*has_new_bytes=*/!state.has_stayed && state.origins.empty());
+  }
+
+  void add_write(FileWrite write, bool has_new_bytes) {
     if (has_new_bytes) {
-      add_walled_copies("", file.bytes_digest, write);
+      add_walled_copies("", write.file->bytes_digest, write);
     }
-    for (const auto& [suffix, digest] : file.attachment_digests) {
+    for (const auto& [suffix, digest] : write.file->attachment_digests) {
       if (has_new_bytes || !write.predecessors.contains(suffix)) {
         add_walled_copies(suffix, digest, write);
       }
     }
-    written_files_.insert(&file);
+    written_files_.insert(write.file);
     plan_.writes.push_back(std::move(write));
   }
 
@@ -641,30 +689,36 @@ class LoadPlanner {
     if (found != states_.end()) {
       found->second.must_stay = true;
     }
-    written_files_.insert(state.file);
-    plan_.writes.push_back({.file = state.file,
-                            .id = id,
-                            .is_temporary = true,
-                            .replaced = found == states_.end() ? nullptr : found->second.stored,
-                            .predecessors = std::move(state.predecessors),
-                            .generation = choose_generation(id, *state.file, 0)});
+    add_write({.file = state.file,
+               .id = id,
+               .is_temporary = true,
+               .replaced = found == states_.end() ? nullptr : found->second.stored,
+               .predecessors = std::move(state.predecessors),
+               .generation = choose_generation(id, *state.file, 0)},
+              /*has_new_bytes=*/false);
   }
 
   void plan_deletes() {
-    std::map<std::string, std::vector<const StoredFile*>> absent_files;  // By their empty directory, or "".
+    struct Source {
+      size_t document_count = 0;
+      size_t absent_count = 0;
+      std::vector<const StoredFile*> absent_files;
+    };
+    std::map<std::string, Source> sources;  // By load ID.
     std::set<std::string> moved_directories;
-    size_t source_count = 0;
     size_t absent_count = 0;
     size_t moved_count = 0;
     const auto is_written = [&](const SourceFile* file) { return written_files_.contains(file); };
     for (const auto& [id, state] : states_) {
       const size_t document_count = state.stored->documents.size();
-      source_count += state.is_in_source ? document_count : 0;
+      Source& source = sources[state.stored->get_first_document().load_id];
+      source.document_count += state.is_in_source ? document_count : 0;
       if (!state.is_vacated || state.must_stay || (state.owner != nullptr && !state.must_leave)) {
         continue;
       }
       if (!state.has_moved() && !state.must_leave) {
-        absent_files[state.stored->empty_directory].push_back(state.stored);
+        source.absent_files.push_back(state.stored);
+        source.absent_count += document_count;
         absent_count += document_count;
         continue;
       }
@@ -683,13 +737,20 @@ class LoadPlanner {
       }
       return;
     }
-    if (!rules_.confirms_deletes && absent_count > kMaxUnconfirmedDeleteCount &&
-        absent_count * 100 > source_count * kMaxUnconfirmedDeletePercent) {
-      plan_.withheld_delete_reasons.push_back(fmt::format(
-          "{} of the source's {} documents have no file, such as {}, and were not deleted: if the source is "
-          "complete, pass --confirm",
-          absent_count, source_count, absent_files.begin()->second.front()->id));
-      return;
+    std::map<std::string, std::vector<const StoredFile*>> absent_files;  // By their empty directory, or "".
+    for (const auto& [load_id, source] : sources) {
+      if (!rules_.confirms_deletes && source.absent_count > kMaxUnconfirmedDeleteCount &&
+          source.absent_count * 100 > source.document_count * kMaxUnconfirmedDeletePercent) {
+        plan_.withheld_delete_reasons.push_back(
+            fmt::format("{} of the source's {} documents have no file, such as {}, and were not deleted: if "
+                        "the source is "
+                        "complete, pass --confirm",
+                        source.absent_count, source.document_count, source.absent_files.front()->id));
+        continue;
+      }
+      for (const StoredFile* stored : source.absent_files) {
+        absent_files[stored->empty_directory].push_back(stored);
+      }
     }
     for (const auto& [directory, stored_files] : absent_files) {
       if (rules_.confirms_deletes || directory.empty() || moved_directories.contains(directory)) {
@@ -740,7 +801,8 @@ bool is_document_current(const ListedDocument& document, const SourceFile& file,
          record.document_count == document_count &&
          (file.load_id.empty() || document.load_id == file.load_id) &&
          ((record.reader_version >= rules.reader_version &&
-           record.directory_hashes == file.directory_hashes) ||
+           record.directory_hashes == file.directory_hashes &&
+           (!document.has_delete_mark || file.load_id.empty())) ||
           document.has_mixed_metadata);
 }
 

@@ -18,6 +18,7 @@ namespace {
 constexpr std::string_view kReaderPrefix = "reader-";
 constexpr std::string_view kBytesPrefix = "sha-";
 constexpr std::string_view kDirectoriesPrefix = "directories-";
+constexpr std::string_view kCopyPrefix = "copy-";
 
 // state is reader-VERSION:TEXT_HASH:PARTIAL:GENERATION, and :ORIGIN_KEY:ORIGIN_STATE for each link.
 void parse_record_state(std::string_view state, LoadRecord& record) {
@@ -72,6 +73,10 @@ void store_load_record(const LoadRecord& record, boost::json::object& metadata) 
   if (!record.directory_hashes.empty()) {
     content.emplace_back(std::string(kDirectoriesPrefix) + record.directory_hashes);
   }
+  if (!record.links.empty()) {
+    content.emplace_back(
+        fmt::format("{}{}:{}", kCopyPrefix, record.copied_text_hash, record.copied_fields_hash));
+  }
   metadata[kContentField] = std::move(content);
 }
 
@@ -97,6 +102,10 @@ LoadRecord parse_load_record(std::string_view digest, const boost::json::object&
         record.attachment_digest = text;
       } else if (text.starts_with(kDirectoriesPrefix)) {
         record.directory_hashes = text.substr(kDirectoriesPrefix.size());
+      } else if (text.starts_with(kCopyPrefix)) {
+        const std::pair<std::string, std::string> hashes =
+            absl::StrSplit(std::string(text.substr(kCopyPrefix.size())), ':');
+        std::tie(record.copied_text_hash, record.copied_fields_hash) = hashes;
       }
     }
   }

@@ -31,8 +31,11 @@ struct LoadRecord {
   uint32_t generation = 0;  // Keeps a MoveLink to an earlier document with this ID from matching this one.
   // To its origin, and then to the other documents of the same file that unfinished moves had left.
   std::vector<MoveLink> links;
-  std::string attachment_digest;  // Of an attachment's own bytes, in the form of bytes_digest.
-  std::string directory_hashes;   // See InputFile.
+  // Both are set with links: the state in which the move has written this document.
+  std::string copied_text_hash;
+  std::string copied_fields_hash;  // From hash_undeclared_fields().
+  std::string attachment_digest;   // Of an attachment's own bytes, in the form of bytes_digest.
+  std::string directory_hashes;    // See InputFile.
 };
 
 std::string format_bytes_digest(std::string_view sha256);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "access/declared_fields.h"
+#include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "schema/document_source.h"
@@ -42,7 +43,9 @@ StoredFile& add_listed_document(const json::object& element, bool may_remove_wal
                           .load_id = get_string_member(metadata, kLoadField),
                           .record = parse_load_record(get_string_member(element, "digest"), metadata),
                           .has_later_wall = !may_remove_walls && element.contains("has_later_wall"),
+                          .has_joint_wall = !may_remove_walls && element.contains("has_joint_wall"),
                           .has_wall_on_id = !may_remove_walls && element.contains("has_wall_on_id")};
+  document.has_delete_mark = has_delete_mark(document.metadata);
   std::string suffix = "/" + get_string_member(metadata, kAttachmentField);
   if (suffix.size() == 1 || !document.id.ends_with(suffix)) {
     suffix.clear();
@@ -90,8 +93,9 @@ json::object select_later_wall_values(const ListedDocument& document, const json
     metadata.emplace(member.key(), nullptr);
   }
   json::object values;
-  for (const auto& [name, value] : parse_metadata(remove_recorded_wall_fields(
-           document.record.declared_fields, format_json(metadata), wall_fields))) {
+  for (const auto& [name, value] : parse_metadata(
+           remove_recorded_wall_fields(document.has_joint_wall ? "" : document.record.declared_fields,
+                                       format_json(metadata), wall_fields))) {
     if (is_user_field(name) && (!wall_fields || wall_fields->contains(fold_field_name(name)))) {
       values[name] = value;
     }
@@ -105,9 +109,20 @@ bool repeats_later_wall(std::string_view metadata, const ListedDocument& documen
     return true;
   }
   json::object fields = parse_metadata(metadata);
-  return !document.has_wall_on_id &&
+  return !document.has_wall_on_id && !document.has_mixed_metadata &&
          std::ranges::all_of(select_later_wall_values(document, fields, wall_fields),
                              [&](const auto& member) { return fields[member.key()] == member.value(); });
+}
+
+std::string hash_undeclared_fields(const json::object& metadata, const SourceFile& file) {
+  json::object declared = parse_metadata(file.converted_metadata);
+  uint32_t hash = 0;
+  for (const auto& [name, value] : metadata) {
+    if (is_user_field(name) && declared[name] != value) {
+      hash += hash_bytes(format_json(value), hash_bytes(name));
+    }
+  }
+  return fmt::format("{:08x}", hash);
 }
 
 bool is_user_field(std::string_view field) {

@@ -21,6 +21,8 @@ struct ListedDocument {
   std::string load_id;
   LoadRecord record;
   bool has_later_wall = false;
+  bool has_joint_wall = false;  // Its later wall also tests a declared field.
+  bool has_delete_mark = false;
   bool has_wall_on_id = false;  // Storing the document under another ID would lift a wall.
 };
 
@@ -99,7 +101,7 @@ struct LoadRules {
 };
 
 // Returns the values of the wall fields that document has otherwise than its last load declared. A removed
-// field is null, and is found only if other_fields has its name.
+// field is null, and is found only if other_fields has its name. A joint wall needs all wall fields.
 boost::json::object select_later_wall_values(const ListedDocument& document,
                                              const boost::json::object& other_fields,
                                              const WallFields& wall_fields);
@@ -107,6 +109,9 @@ boost::json::object select_later_wall_values(const ListedDocument& document,
 // Whether metadata puts any document behind the later wall of document, if that has one.
 bool repeats_later_wall(std::string_view metadata, const ListedDocument& document,
                         const WallFields& wall_fields);
+
+// Returns a hash of the user's fields in metadata that file does not declare with that value.
+std::string hash_undeclared_fields(const boost::json::object& metadata, const SourceFile& file);
 
 // Whether the field is neither kDocumentField nor one that `load` adds.
 bool is_user_field(std::string_view field);

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <future>
 
+#include "access/declared_fields.h"
 #include "cli/passages/document_ids.h"
 #include "common/concurrency/parallel.h"
 #include "schema/document_source.h"
@@ -162,8 +163,8 @@ bool replaces_source(const InputFiles& inputs, const std::string& path, const st
 }
 
 // A load may cover a part of a larger source, which has to find the document once its file is renamed. So a
-// document with a later wall stays in its source. A load without --sync then declares nothing for it, as if
-// its file were an argument, and a sync refuses the file.
+// document that has or gets a later wall stays in its source. A load without --sync then declares nothing for
+// it, as if its file were an argument, and a sync refuses the file.
 void keep_sources_of_walled_files(const InputFiles& inputs, bool allows_source_change, LoadSurvey& survey) {
   for (SourceFile& file : survey.files) {
     if (file.ownership != Ownership::kOwner) {
@@ -171,7 +172,16 @@ void keep_sources_of_walled_files(const InputFiles& inputs, bool allows_source_c
     }
     const StoredFile& stored = survey.stored_files.at(file.id);
     const std::string& load_id = stored.get_first_document().load_id;
-    if (stored.is_in_source || !stored.has_later_wall() || load_id.empty()) {
+    if (stored.is_in_source || load_id.empty() || load_id == file.load_id) {
+      continue;
+    }
+    const auto sets_later_wall = [&] {
+      const std::string& declared_fields = stored.get_first_document().record.declared_fields;
+      return !survey.rules.is_sync && survey.rules.keeps_walls() && !declared_fields.empty() &&
+             has_changed_wall_field(declared_fields, file.converted_metadata, survey.rules.wall_fields) &&
+             !replaces_source(inputs, file.path, load_id);
+    };
+    if (!stored.has_later_wall() && !sets_later_wall()) {
       continue;
     }
     file.is_in_other_source = survey.rules.is_sync && !file.load_id.empty() && !allows_source_change &&

@@ -97,6 +97,9 @@ Result<json::array> format_files(const ApiRequest& request, std::span<const Load
         elements.back().as_object()["text_hash"] = format_text_hash(file->text_hash);
         elements.back().as_object()["metadata"] = parse_metadata(file->metadata);
         elements.back().as_object()["has_mixed_metadata"] = file->has_mixed_metadata;
+        if (file->has_joint_wall) {
+          elements.back().as_object()["has_joint_wall"] = true;
+        }
       }
       if (file->has_wall_on_id) {
         elements.back().as_object()["has_wall_on_id"] = true;

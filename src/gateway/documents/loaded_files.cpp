@@ -7,6 +7,7 @@
 
 #include "access/declared_fields.h"
 #include "access/wall_guard.h"
+#include "common/json.h"
 #include "common/passages/document_id.h"
 #include "gateway/api/router.h"
 #include "gateway/documents/document_states.h"
@@ -14,11 +15,28 @@
 #include "gateway/selection/shard_selection.h"
 #include "rpc/message.h"
 #include "schema/document_source.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {
 
 constexpr uint32_t kDocumentsPerPage = 10'000;
+
+// Whether the changed wall fields hide the passage only together with declared ones.
+bool has_joint_wall(WallGuard& guard, std::string_view digest, const std::string& metadata) {
+  const std::string changed = remove_recorded_wall_fields(digest, metadata, guard.get_wall_fields());
+  boost::json::object declared_fields = parse_metadata(metadata);
+  boost::json::object load_fields;
+  for (const auto& [name, value] : parse_metadata(changed)) {
+    if (name == kDocumentField || is_load_field(name)) {
+      load_fields[name] = value;
+    } else {
+      declared_fields.erase(name);
+    }
+  }
+  return !guard.check_replacement(/*passage_id=*/"", metadata, format_json(declared_fields)) &&
+         guard.check_replacement(/*passage_id=*/"", changed, format_json(load_fields));
+}
 
 void add_file(const std::string& id, const proto::DocumentState& state, const Caller& caller,
               std::vector<LoadedFile>& files) {
@@ -32,6 +50,7 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Ca
     if (file.source.empty()) {
       file.source = find_document_source(metadata);
       file.digest = find_document_digest(metadata);
+      file.metadata = metadata;
     } else if (const std::string digest = find_document_digest(metadata);
                !digest.empty() && digest != file.digest) {
       // Puts have mixed two versions. No file has zero documents, so a sync writes this one again.
@@ -39,7 +58,6 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Ca
     }
   }
   file.text_hash = state.text_hash();
-  file.metadata = state.metadata(0);
   file.has_mixed_metadata = state.metadata_size() > 1;
   file.metadata_hash = compute_metadata_hash(std::vector(state.metadata().begin(), state.metadata().end()),
                                              caller.wall_guard.get());
@@ -48,6 +66,7 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Ca
       (file.has_wall_on_id || std::ranges::any_of(state.metadata(), [&](const std::string& metadata) {
          return has_changed_wall_field(file.digest, metadata, caller.wall_guard->get_wall_fields());
        }));
+  file.has_joint_wall = file.has_later_wall && has_joint_wall(*caller.wall_guard, file.digest, file.metadata);
 }
 
 // Sets ids to the first page after after_id of the shards that descend from the bucket's first one.

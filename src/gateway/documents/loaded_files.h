@@ -18,12 +18,13 @@ struct LoadedFile {
   std::string digest;
   std::string metadata_hash;
   uint64_t text_hash = 0;
-  std::string metadata;  // Of one passage.
+  std::string metadata;  // Of a passage that has the source, if there is one.
   bool has_mixed_metadata = false;
   bool is_visible = true;
   bool has_wall_on_id = false;  // Storing the document under another ID would lift a wall.
   // Its ID is its file's path, and the metadata that its load declared may not keep its walls under another.
   bool has_later_wall = false;
+  bool has_joint_wall = false;  // That wall also tests a field which the load has declared.
 };
 
 // Returns the stored ones among the documents with these IDs, in no order.
