@@ -40,8 +40,10 @@ enum class StateRow : char {
   kDocumentLocks = 'k',
   kUnfinishedDocument = 'u',  // By the digest of its ID.
   kChangedDocuments = 'c',    // By a prefix of that digest.
+  kPackStamp = 't',           // By pack index. See TextPack::get_stamp.
+  kWordDigests = 'w',         // The content digests of the word files that this replica has built.
 };
-// All but kLogStart.
+// All but kLogStart, kPackStamp and kWordDigests, which are local to a replica.
 inline constexpr std::array kSnapshotStateRows = {StateRow::kShardState,
                                                   StateRow::kRequestRecord,
                                                   StateRow::kRequestId,

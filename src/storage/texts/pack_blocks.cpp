@@ -58,6 +58,12 @@ uint64_t PackFile::get_size() const {
   return std::max<off_t>(0, lseek(descriptor_, 0, SEEK_END));
 }
 
+int64_t PackFile::read_modification_time_ns() const {
+  struct stat status = {};
+  return fstat(descriptor_, &status) == 0 ? status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec
+                                          : 0;
+}
+
 rocksdb::Status PackFile::read_bytes(uint64_t offset, size_t size_bytes, std::string& bytes) const {
   bytes.resize(size_bytes);
   // A read that reaches a bad sector is short, and only the next one fails.

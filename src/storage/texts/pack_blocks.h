@@ -38,6 +38,8 @@ class PackFile {
   const std::string& get_path() const { return path_; }
   int get_descriptor() const { return descriptor_; }
   uint64_t get_size() const;
+  // Zero if the file is closed. Does not block.
+  int64_t read_modification_time_ns() const;
   // Replaces the content of bytes, which is shorter than size_bytes at the end of the file.
   rocksdb::Status read_bytes(uint64_t offset, size_t size_bytes, std::string& bytes) const;
   // Sets content, also if the block is damaged. It is valid until this thread's next call.

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "common/compression.h"
+#include "common/hash.h"
 #include "storage/database_files.h"
 #include "storage/texts/dictionary_files.h"
 
@@ -208,6 +209,7 @@ Result<std::shared_ptr<const TextPack>> TextPack::open_file(const Tables* tables
   pack->has_damaged_texts_ = std::ranges::count(rows.block_sizes(), pack->checksum_bytes_) > 0;
   if (pack->get_text_count() == 0) {
     pack->file_.close_file();
+    pack->stamp_time_ns_ = 0;
   }
   return pack;
 }
@@ -218,6 +220,7 @@ std::shared_ptr<const TextPack> TextPack::create_temporary(const Tables& tables,
                                                            const TextPack* prefix, const TextRows& frames) {
   std::shared_ptr<TextPack> pack(
       new TextPack(&tables, shard, pack_index, get_pack_path(tables, shard, pack_index)));
+  pack->is_temporary_ = true;
   pack->dictionary_ = std::move(dictionary);
   pack->runs_ = std::move(runs);
   std::string blocks;
@@ -243,7 +246,9 @@ std::shared_ptr<const TextPack> TextPack::create_temporary(const Tables& tables,
 
 rocksdb::Status TextPack::load_directory(proto::PackDirectory& directory, proto::PackRows& rows) {
   rocksdb::Status status = file_.open_file();
+  stamp_time_ns_ = read_modification_time_ns();
   status = status.ok() ? read_directory(directory, rows) : status;
+  stamp_ = hash_bytes(directory.SerializeAsString(), stamp_time_ns_);
   if (!status.ok() || directory.format_version() > kPackFormatVersion) {
     return status;
   }
@@ -289,6 +294,14 @@ bool TextPack::is_directory_intact() const {
 
 bool TextPack::is_file_missing() const {
   return is_path_missing(file_.get_path());
+}
+
+void TextPack::mark_verified(std::optional<int64_t> modification_time_ns) const {
+  verified_time_ns_ = modification_time_ns.value_or(stamp_time_ns_);
+}
+
+bool TextPack::is_verified() const {
+  return is_temporary_ || (!has_patch_ && read_modification_time_ns() == verified_time_ns_);
 }
 
 std::vector<Version> TextPack::list_versions() const {
@@ -436,8 +449,13 @@ class TextPack::CachedRowReader {
         begin = end;
       }
     }
+    const TextPack* previous_pack = nullptr;
+    bool is_verified = false;
     for (const auto& [row, content] : intact_rows_) {
-      if (row->pack->decode_row(row->pack->get_version(row->slot), content, whole_row_)) {
+      if (std::exchange(previous_pack, row->pack) != row->pack) {
+        is_verified = row->pack->is_verified();
+      }
+      if (is_verified && row->pack->decode_row(row->pack->get_version(row->slot), content, whole_row_)) {
         visitor(row->index, whole_row_);
       }
     }

@@ -49,6 +49,8 @@ using PackList = std::vector<std::shared_ptr<const TextPack>>;  // By pack index
 //
 // Damage in a pack is no failure of the database. A read of a damaged text fails with kUnavailable, and the
 // pack records the version until a repair replaces the pack. A block without content is a damaged text.
+//
+// Checksums do not show that the file belongs to the shard's history. See pack_verification.h.
 class TextPack {
  public:
   // If the file is missing, or its directory or dictionary is damaged, the pack has every version as a
@@ -73,6 +75,7 @@ class TextPack {
   TextPack(const TextPack&) = delete;
   TextPack& operator=(const TextPack&) = delete;
 
+  uint64_t get_index() const { return first_version_ / kPackVersionCount; }
   size_t get_text_count() const { return offsets_.get_block_count(); }
   Version get_version(size_t slot) const {
     return first_version_ + (relative_versions_.empty() ? slot : relative_versions_[slot]);
@@ -90,6 +93,15 @@ class TextPack {
   bool has_open_read_error() const { return has_open_read_error_; }
   bool is_file_missing() const;
 
+  // A hash of the directory and of the modification time that the file had when it was opened.
+  uint64_t get_stamp() const { return stamp_; }
+  int64_t read_modification_time_ns() const { return file_.read_modification_time_ns(); }
+  // Records that the file matches the records while it has modification_time_ns, by default that of the
+  // stamp.
+  void mark_verified(std::optional<int64_t> modification_time_ns = {}) const;
+  // A write changes the time before the bytes, so a true result covers all earlier reads. False with a patch.
+  bool is_verified() const;
+
   // Records that the text of version has to be repaired. Returns the error for its reader.
   tl::unexpected<Error> report_damage(Version version, std::string_view cause) const;
   bool has_damaged_texts() const { return has_damaged_texts_.load(std::memory_order_relaxed); }
@@ -103,7 +115,8 @@ class TextPack {
   // See ShardStore::fetch_intact_passage.
   [[nodiscard]] Status read_intact_row(Version version, std::string& row) const;
   void prefetch_row(Version version) const;
-  // Visits the intact rows that are in the page cache, without blocking. packs are consecutive.
+  // Visits the intact rows of verified packs that are in the page cache, without blocking. packs are
+  // consecutive.
   static void visit_cached_rows(std::span<const std::shared_ptr<const TextPack>> packs,
                                 std::span<const Version> versions, PassageRowVisitor visitor);
 
@@ -139,6 +152,10 @@ class TextPack {
   std::vector<uint16_t> relative_versions_;  // Ascending. Empty if the pack has every version.
   BlockOffsets offsets_;
   PassageRuns runs_;
+  uint64_t stamp_ = 0;
+  int64_t stamp_time_ns_ = 0;
+  mutable std::atomic<int64_t> verified_time_ns_ = INT64_MIN;
+  bool is_temporary_ = false;
   bool is_readable_ = true;
   bool has_open_read_error_ = false;
   mutable std::atomic<bool> has_damaged_texts_ = false;

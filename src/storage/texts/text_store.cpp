@@ -9,6 +9,7 @@
 #include "storage/tables/row_cursor.h"
 #include "storage/texts/dictionary_files.h"
 #include "storage/texts/dictionary_training.h"
+#include "storage/texts/pack_verification.h"
 
 namespace driftless {
 namespace {
@@ -69,6 +70,7 @@ Status TextStore::open_texts() {
     packs->push_back(std::move(*pack));
   }
   DRIFTLESS_RETURN_IF_ERROR(rows.finish());
+  DRIFTLESS_RETURN_IF_ERROR(verify_opened_packs(tables_, shard_, *packs));
   MutexLock lock(mutex_);
   packs_ = std::move(packs);
   for (uint64_t pack_index = 0; pack_index < packs_->size(); ++pack_index) {
@@ -167,7 +169,7 @@ Status TextStore::read_row(Version version, std::string& row) const {
       return {};
     }
   }
-  return (*packs)[version / kPackVersionCount]->read_row(version, row);
+  return read_verified_row(tables_, shard_, *(*packs)[version / kPackVersionCount], version, row);
 }
 
 Status TextStore::read_intact_row(Version version, std::string& row) const {
@@ -242,6 +244,9 @@ Result<Version> TextStore::check_texts(Version begin, size_t text_count) const {
                                                         pack.get_text_count() > 0 && !is_header_intact()))) {
     const MutexLock lock(mutex_);
     packs_to_rewrite_.insert(pack_index);
+  }
+  if (begin == pack_range.begin) {
+    DRIFTLESS_RETURN_IF_ERROR(verify_pack(tables_, shard_, pack));
   }
   pack.check_rows(begin, end);
   return end;
@@ -575,9 +580,8 @@ Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
     }
   }
   set_tail_pack(nullptr, 0);
-  DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer));
   RowBatch batch(tables_);
-  batch.put(Table::kState, make_pack_key(shard_, pack_index), "");
+  DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer, /*has_verified_rows=*/true, batch));
   batch.remove_version_groups(Table::kTexts, shard_, begin, end);
   return remove_blocks(
       std::ranges::count_if(*blocks, [&](const auto& block) { return block->get_rows().back().first < end; }),
@@ -646,14 +650,13 @@ Status TextStore::rewrite_pack(uint64_t pack_index, const TextReplacements& repl
   if (std::exchange(has_unsynced_purge_, false) || !replacements.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(tables_.sync());
   }
-  DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer));
+  RowBatch batch(tables_);
+  DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer, pack->is_verified(), batch));
   if (pack->has_damaged_texts()) {
     (*get_packs())[pack_index]->check_rows(pack_index * kPackVersionCount,
                                            (pack_index + 1) * kPackVersionCount);
   }
   packs_with_purged_texts_.erase(pack_index);
-  RowBatch batch(tables_);
-  batch.put(Table::kState, make_pack_key(shard_, pack_index), "");
   return batch.write();
 }
 
@@ -714,7 +717,7 @@ Status TextStore::check_read_status(Version version, Status status) {
   return is_live(version).and_then([&](bool is_version_live) { return is_version_live ? status : Status(); });
 }
 
-Status TextStore::publish_pack(TextPackWriter& writer) {
+Status TextStore::publish_pack(TextPackWriter& writer, bool has_verified_rows, RowBatch& batch) {
   DRIFTLESS_RETURN_IF_ERROR(writer.finish());
   const uint64_t pack_index = writer.get_pack_index();
   if (const auto packs = get_packs(); pack_index < packs->size() && (*packs)[pack_index]->has_patch()) {
@@ -734,6 +737,12 @@ Status TextStore::publish_pack(TextPackWriter& writer) {
     return (*pack)->has_open_read_error() ? tables_.check_status(rocksdb::Status::IOError(message))
                                           : tables_.report_corruption(message);
   }
+  if (has_verified_rows) {
+    (*pack)->mark_verified();
+  }
+  DRIFTLESS_RETURN_IF_ERROR(verify_pack(tables_, shard_, **pack));
+  put_pack_stamp(shard_, **pack, batch);
+  batch.put(Table::kState, make_pack_key(shard_, pack_index), "");
   const std::shared_ptr<const PackList> old_packs = get_packs();
   set_pack(pack_index, *pack);
   if (pack_index < old_packs->size()) {

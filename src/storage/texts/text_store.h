@@ -114,7 +114,8 @@ class TextStore {
   void set_tail_pack(std::shared_ptr<const TextPack> pack, Version end);
   // Ignores the failed read of a superseded text, which a rewrite then omits.
   [[nodiscard]] Status check_read_status(Version version, Status status);
-  [[nodiscard]] Status publish_pack(TextPackWriter& writer);
+  // Adds the pack's rows of Table::kState to batch.
+  [[nodiscard]] Status publish_pack(TextPackWriter& writer, bool has_verified_rows, RowBatch& batch);
   void set_pack(uint64_t pack_index, std::shared_ptr<const TextPack> pack);
   std::optional<uint64_t> find_due_rewrite() const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] Result<proto::SupersededVersions> read_purged_versions(uint64_t pack_index) const;

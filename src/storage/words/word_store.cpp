@@ -5,6 +5,7 @@
 #include "common/concurrency/pacer.h"
 #include "common/files/file.h"
 #include "common/metrics.h"
+#include "storage/tables/row_batch.h"
 #include "storage/tables/row_cursor.h"
 #include "storage/texts/text_pack.h"
 #include "words/index/segment_builder.h"
@@ -43,24 +44,17 @@ Version choose_segment_end(Version begin, Version version_limit) {
   return version_limit;
 }
 
-// False if the segment belongs to another history of the shard, or if nothing shows that it does not. Two
-// histories share a prefix, so a sample confirms only the versions up to its own.
-Result<bool> matches_history(const WordSegment& segment, const ShardView& view) {
-  Version confirmed_end = 0;
-  for (const auto& sample : segment.get_header().samples()) {
-    const Result<std::optional<PassageRecord>> record = view.find_record(Version{sample.version()});
-    DRIFTLESS_RETURN_IF_ERROR(record);
-    if (*record && (*record)->text_hash != sample.text_hash()) {
-      return false;
-    }
-    confirmed_end = *record ? sample.version() + 1 : confirmed_end;
+std::string encode_content_digest(const WordSegment& segment) {
+  return std::string(Key().append(segment.get_header().content_digest()).view());
+}
+
+// The value of StateRow::kWordDigests.
+std::string encode_file_digests(const WordSegmentList& segments) {
+  std::string digests;
+  for (const WordSegment::Pointer& segment : segments) {
+    digests += segment->has_file() ? encode_content_digest(*segment) : "";
   }
-  bool is_valid = confirmed_end != 0 && segment.get_end() <= view.get_state().last_version() + 1;
-  if (is_valid) {
-    DRIFTLESS_RETURN_IF_ERROR(view.visit_records(
-        {confirmed_end, segment.get_end()}, [&](PassageRecord& /*record*/) { return is_valid = false; }));
-  }
-  return is_valid;
+  return digests;
 }
 
 // Stops once builder is full. Omits each damaged text, which requests then try to read.
@@ -109,21 +103,22 @@ Status WordStore::open_segments(const ShardStore& store) {
       found_segments.emplace((*segment)->get_begin(), *segment);
     }
   }
-  const std::shared_ptr<const ShardView> view = store.create_view();
+  rocksdb::PinnableSlice own_digests;
+  DRIFTLESS_RETURN_IF_ERROR(
+      tables_.read_row(Table::kState, Key(shard_, StateRow::kWordDigests), own_digests));
   auto segments = std::make_shared<WordSegmentList>();
   std::set<std::filesystem::path> paths;
   for (const auto& [begin, segment] : found_segments) {
-    const Result<bool> is_valid = matches_history(*segment, *view);
-    DRIFTLESS_RETURN_IF_ERROR(is_valid);
     // A crash during a merge leaves the smaller segments behind.
-    if (*is_valid && (segments->empty() || segments->back()->get_end() <= begin)) {
+    if (own_digests.ToStringView().find(encode_content_digest(*segment)) != std::string_view::npos &&
+        (segments->empty() || segments->back()->get_end() <= begin)) {
       segments->push_back(segment);
       paths.insert(get_path(begin));
     }
   }
   const MutexLock lock(mutex_);
   segments_ = std::move(segments);
-  small_segment_end_ = view->get_state().last_version() + 1;
+  small_segment_end_ = store.get_state().last_version() + 1;
   return remove_other_files(tables_, directory, paths);
 }
 
@@ -261,6 +256,12 @@ Status WordStore::replace_segments(VersionRange range, const SegmentPointer& seg
     if (kept_segment->has_file()) {
       paths.insert(get_path(kept_segment->get_begin()));
     }
+  }
+  if (const std::string digests = encode_file_digests(*segments);
+      digests != encode_file_digests(*old_segments)) {
+    RowBatch batch(tables_);
+    batch.put(Table::kState, Key(shard_, StateRow::kWordDigests), digests);
+    DRIFTLESS_RETURN_IF_ERROR(batch.write());
   }
   DRIFTLESS_RETURN_IF_ERROR(remove_other_files(tables_, get_word_directory(tables_, shard_), paths));
   const MutexLock lock(mutex_);

@@ -24,7 +24,8 @@ class WordStore {
   WordStore(const Tables& tables, ShardId shard) : tables_(tables), shard_(shard) {}
   ~WordStore();
 
-  // Call it first. Deletes each file that is damaged, or was built from other texts or by another tokenizer.
+  // Call it first. Deletes each file that is damaged, has another tokenizer, or is not in
+  // StateRow::kWordDigests.
   [[nodiscard]] Status open_segments(const ShardStore& store);
 
   // See the word index in ShardStore for these three.

@@ -35,7 +35,6 @@ constexpr size_t kWordCopyCount = 4;
 constexpr size_t kFrequentWordCountInterval = size_t{1} << 17;
 // Fewer texts are cheaper to read than to index, and a small segment would otherwise index all pairs.
 constexpr size_t kMinPairPassageCount = 32;
-constexpr size_t kSampleCount = 8;
 
 // Ends each run of successive words.
 constexpr WordId kNoWord = UINT32_MAX;
@@ -315,12 +314,12 @@ class WordSegmentBuilder::State {
     header.set_passage_count(passages_.size());
     header.set_min_pair_passage_count(min_pair_passage_count_);
     header.set_is_full(is_full());
-    for (size_t number = 1; number <= kSampleCount && !passages_.empty(); ++number) {
-      const Passage& passage = passages_[(passages_.size() - 1) * number / kSampleCount];
-      proto::WordSegmentHeader::Sample& sample = *header.add_samples();
-      sample.set_version(begin_ + passage.offset);
-      sample.set_text_hash(passage.text_hash);
+    std::vector<uint64_t> fields{begin_, end};
+    for (const Passage& passage : passages_) {
+      fields.insert(fields.end(), {passage.offset, passage.text_hash});
     }
+    header.set_content_digest(
+        hash_bytes({reinterpret_cast<const char*>(fields.data()), fields.size() * sizeof(uint64_t)}));
     return header;
   }
 

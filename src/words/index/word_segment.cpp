@@ -16,7 +16,7 @@
 namespace driftless {
 namespace {
 
-constexpr uint64_t kFormatVersion = 2;
+constexpr uint64_t kFormatVersion = 3;
 // A lookup reads and scans one block. A longer list has a block of its own.
 constexpr size_t kBlockBytes = 2048;
 constexpr int kSuffixSizeBits = 4;
@@ -83,8 +83,7 @@ bool remove_checksum(std::string_view& block, uint64_t seed) {
 uint64_t compute_block_seed(const proto::WordSegmentHeader& header, std::string_view lower_fence,
                             std::string_view upper_fence) {
   const std::array<uint64_t, 5> fields{header.begin_version(), header.end_version(), header.passage_count(),
-                                       header.min_pair_passage_count(),
-                                       header.samples().empty() ? 0 : header.samples().rbegin()->text_hash()};
+                                       header.min_pair_passage_count(), header.content_digest()};
   const uint64_t seed = hash_bytes({reinterpret_cast<const char*>(fields.data()), sizeof(fields)});
   return hash_bytes(upper_fence, hash_bytes(lower_fence, seed));
 }

@@ -81,8 +81,10 @@ TEST_F(TextPackTest, batch_read_skips_only_missing_and_damaged_rows) {
   commit(make_write("", edits));
   delete_and_purge(7, 7, 1);
   write_packs();
-  // The first byte belongs to version 1.
+  // The first byte belongs to version 1. A fault of the disk keeps the file's time.
+  const auto modification_time = last_write_time(get_first_pack_path());
   std::fstream(get_first_pack_path(), std::ios::in | std::ios::out | std::ios::binary).put('x');
+  last_write_time(get_first_pack_path(), modification_time);
 
   const std::vector<Version> versions = {
       0, 1, 2, 3, 3, 6, 8, 8191, 8192, 8193, kPackedPassageCount + 1, 24'580, 30'000};

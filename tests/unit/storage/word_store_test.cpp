@@ -149,7 +149,7 @@ TEST(WordStoreTest, drops_a_file_of_another_history) {
   EXPECT_EQ(storage.count_postings("rent"), 1023);
 }
 
-TEST(WordStoreTest, drops_a_file_whose_history_diverges_after_its_last_live_sample) {
+TEST(WordStoreTest, drops_a_file_whose_history_diverges_before_a_deleted_last_passage) {
   WordStorage storage;
   WordStorage other;
   for (WordStorage* each : {&storage, &other}) {
@@ -168,6 +168,24 @@ TEST(WordStoreTest, drops_a_file_whose_history_diverges_after_its_last_live_samp
   storage.build_segments();
   EXPECT_EQ(storage.count_postings("waived"), 0);
   EXPECT_EQ(storage.count_postings("payable"), 22);
+}
+
+TEST(WordStoreTest, uses_no_file_whose_history_differs_in_one_text) {
+  WordStorage storage;
+  WordStorage other;
+  for (WordStorage* each : {&storage, &other}) {
+    each->put_passages(500);
+    each->commit(make_write("", {{"diverged", each == &storage ? "zpayable" : "zpaysble"}}));
+    each->put_passages(522);
+    each->build_segments();
+  }
+  const std::string name = "000000000000.words";
+  std::ofstream(storage.get_word_path() / name) << read_file(other.get_word_path() / name).value();
+  const WordSegment::Pointer segment = storage.store->acquire_word_segments()->front();
+  EXPECT_FALSE(segment->visit_postings("zpaysble", /*is_prefix=*/false, [](const Postings&) {}));
+  storage.build_segments();
+  EXPECT_EQ(storage.count_postings("zpaysble"), 0);
+  EXPECT_EQ(storage.count_postings("zpayable"), 1);
 }
 
 TEST(WordStoreTest, an_erasure_waits_for_the_segments_of_deleted_passages) {
