@@ -5,6 +5,7 @@
 #include "common/metrics.h"
 #include "node/node_instance.h"
 #include "replica/io/replica_owner.h"
+#include "storage/database_files.h"
 #include "storage/page_cache_warmer.h"
 
 namespace driftless {
@@ -12,8 +13,8 @@ namespace {
 
 constexpr Duration kMinRestartDelay = std::chrono::milliseconds(250);
 constexpr Duration kMaxRestartDelay = std::chrono::seconds(4);
-// This many consecutive failures to read a table count as a bad sector. They take at least 7 s. A fault of
-// the whole disk does not count, because it fails the reads of other files first.
+// This many consecutive failures to read a table or a header file count as a bad sector. They take at least
+// 7 s. A fault of the whole disk does not count, because it fails the reads of other files too.
 constexpr size_t kMaxReadFailureCount = 5;
 // An instance that ran for this long resets the delay.
 constexpr Duration kStableDuration = std::chrono::seconds(30);
@@ -83,12 +84,14 @@ void Node::supervise_instances() {
     const Error failure = *failure_;
     delay = Clock::now() - start_time > kStableDuration ? kMinRestartDelay
                                                         : std::min(delay * 2, kMaxRestartDelay);
-    read_failure_count = is_table_read_error(failure) ? read_failure_count + 1 : 0;
     failure_counter.Increment();
     spdlog::error("taking all replicas out of service and retrying in {} ms: {}",
                   std::chrono::duration_cast<std::chrono::milliseconds>(delay).count(), failure.message);
     lock.unlock();
     instance_.reset();
+    const bool is_read_failure = is_table_read_error(failure) ||
+                                 has_unreadable_header_file(get_database_path(options_.data_directory));
+    read_failure_count = is_read_failure ? read_failure_count + 1 : 0;
     lock.lock();
     if (state_changed_.wait_for(lock, delay,
                                 [this]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return is_stopping_; })) {

@@ -1,12 +1,31 @@
 #include "storage/database_files.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <regex>
 #include <vector>
 
+#include "storage/texts/pack_blocks.h"
+
 namespace driftless {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+// Evicts the file from the page cache first, so that the disk has to answer.
+rocksdb::Status read_first_byte_from_disk(const fs::path& path) {
+  PackFile file(path);
+  if (rocksdb::Status status = file.open_file(); !status.ok()) {
+    return status;
+  }
+  posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  std::string bytes;
+  return file.read_bytes(0, 1, bytes);
+}
+
+}  // namespace
 
 bool is_database_entry(const fs::path& relative_path) {
   static const std::regex pattern(
@@ -19,6 +38,21 @@ bool is_database_entry(const fs::path& relative_path) {
       R"(vectors(/\d+(/[0-9a-f]{16}\.(slots|vectors)\d+)?)?))"
       R"((\.tmp((-driftless)?-\w{6})?)?)");
   return std::regex_match(relative_path.string(), pattern);
+}
+
+bool has_unreadable_header_file(const fs::path& database_directory) {
+  if (!read_first_byte_from_disk(database_directory / "CURRENT").IsTryAgain() &&
+      !read_first_byte_from_disk(database_directory / "IDENTITY").IsTryAgain()) {
+    return false;
+  }
+  std::error_code error;
+  for (fs::directory_iterator entry(database_directory, error); entry != end(entry); entry.increment(error)) {
+    if (entry->path().filename().string().starts_with("MANIFEST-") &&
+        read_first_byte_from_disk(*entry).ok()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 std::error_code remove_database_entry(const fs::path& database_directory, const fs::path& path) {
