@@ -17,7 +17,7 @@ class LogOverlapDetector final : public rocksdb::WalFilter {
                                      bool* is_batch_changed) override;
 
   // Corruption if the sequence numbers of the records do not ascend, or if they have a gap between two logs
-  // that were not written one after the other.
+  // that were not written one after the other, or that bulk mode cannot have left.
   const rocksdb::Status& get_status() const { return status_; }
 
  private:
@@ -25,6 +25,9 @@ class LogOverlapDetector final : public rocksdb::WalFilter {
   std::string previous_log_path_;
   // Whether a log since the last row has another predecessor than the one in the directory.
   bool is_chain_broken_ = false;
+  // The same for a log whose marker is missing, or is of a release before 0.3.0.
+  bool is_chain_unknown_ = false;
+  bool has_unexplained_gap_ = false;  // Before such a log.
   rocksdb::Status status_;
 };
 

@@ -217,6 +217,10 @@ bool has_other_predecessor(const fs::path& path, const fs::path& previous_path) 
          *expected_checksum != compute_marker(previous_path, UINT64_MAX).checksum.value();
 }
 
+bool has_recorded_predecessor(const fs::path& path) {
+  return read_field(get_marker_path(path), MarkerField::kPredecessorChecksum).has_value();
+}
+
 bool has_copied_logs(const fs::path& directory) {
   std::error_code ignored;
   for (fs::directory_iterator entry(directory / kMarkerDirectory, ignored); entry != end(entry);

@@ -32,6 +32,9 @@ rocksdb::Status verify_synced_prefixes(const std::filesystem::path& directory, M
 // other content than previous_path, or that there was none. False if either marker does not tell.
 bool has_other_predecessor(const std::filesystem::path& path, const std::filesystem::path& previous_path);
 
+// Whether the marker of the write-ahead log at path describes the log before it.
+bool has_recorded_predecessor(const std::filesystem::path& path);
+
 // Whether a write-ahead log or manifest in directory has another birth time than when its marker was created.
 bool has_copied_logs(const std::filesystem::path& directory);
 

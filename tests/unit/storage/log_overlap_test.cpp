@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -6,6 +5,7 @@
 
 #include "storage/tables/database_directory.h"
 #include "storage/tables/synced_prefix.h"
+#include "storage/tables/table_id.h"
 #include "support/temporary_directory.h"
 
 namespace driftless {
@@ -22,6 +22,9 @@ class LogOverlapTest : public testing::Test {
     for (int index = 0; index < row_count; ++index) {
       ASSERT_TRUE(opened.database->Put({}, "key", value).ok());
     }
+    ASSERT_TRUE(
+        opened.database->Put({}, opened.families[static_cast<size_t>(Table::kState)].get(), "key", value)
+            .ok());
   }
 
   void copy_directory(const std::string& source, const std::string& destination) const {
@@ -63,7 +66,6 @@ TEST_F(LogOverlapTest, consecutive_logs_of_one_history_are_recovered) {
   EXPECT_EQ(value, "later");
 }
 
-// Expected to fail, because these logs have no sync markers: see docs/known-issues.md.
 TEST_F(LogOverlapTest, logs_with_a_gap_are_corruption) {
   write_rows(1, "earlier");
   copy_directory("live", "old");
@@ -73,7 +75,7 @@ TEST_F(LogOverlapTest, logs_with_a_gap_are_corruption) {
 
   OpenedDatabase opened;
   const rocksdb::Status status = open_database_directory(root / "live", {}, false, opened);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.IsCorruption()), "IsCorruption");
+  EXPECT_TRUE(status.IsCorruption());
 }
 
 // The logs have sync markers, like those of a node.
@@ -148,6 +150,12 @@ TEST_F(MarkedLogTest, gap_from_an_unlogged_write_is_recovered_in_the_original_an
   copy_directory("live", "copy");
   expect_recovery("live");
   expect_recovery("copy");
+}
+
+TEST_F(MarkedLogTest, gap_from_an_unlogged_write_is_recovered_without_markers) {
+  write_logs_with_a_gap();
+  remove_all(root / "live/synced");
+  expect_recovery("live");
 }
 
 TEST_F(MarkedLogTest, gap_is_recovered_across_a_log_without_rows) {
