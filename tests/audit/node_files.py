@@ -73,6 +73,11 @@ def decompress_frames(content, offsets):
 def read_decoded_parts(path):
     """Yield the bytes of path, and what its table blocks, log entries, texts and dictionary decompress to."""
     content = path.read_bytes()
+    if path.suffix == ".dictionary":
+        # The table stores the suffixes of its symbols one after another, which can spell a tag that no symbol has.
+        with contextlib.suppress(*text_packs.DAMAGE_ERRORS):
+            yield from text_packs.read_symbol_table(content).symbols
+            return
     if path.suffix == ".sst":
         content = subprocess.run(["sst_dump", f"--file={path}", "--command=scan"], capture_output=True).stdout
     yield content
@@ -81,8 +86,6 @@ def read_decoded_parts(path):
     with contextlib.suppress(*text_packs.DAMAGE_ERRORS):
         if path.suffix == ".pack":
             yield from text_packs.decode_rows(path)
-        elif path.suffix == ".dictionary":
-            yield from text_packs.read_symbol_table(content).symbols
 
 
 def find_tags(directory):

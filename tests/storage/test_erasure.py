@@ -351,6 +351,7 @@ def start_cluster_with_packs(start_cluster):
         "database/.000012.sst.Ab3xYz",
         "database/lost/000004.log",
         "database/.rsync-partial/000012.sst",
+        "database/words/0/.000000000000.words.Xy12Ab",
     ],
 )
 def test_erasure_waits_for_a_foreign_file_and_keeps_it(start_cluster, relative_path):

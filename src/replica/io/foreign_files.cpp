@@ -87,7 +87,7 @@ std::vector<fs::path> list_entry_with_children(const fs::path& entry) {
 }  // namespace
 
 Status check_no_foreign_copy(const fs::path& database_directory) {
-  static const std::regex pattern(R"(^(texts|vectors)|\d\.(sst|log)|MANIFEST-\d)");
+  static const std::regex pattern(R"(^(texts|vectors|words)|\d\.(sst|log)|MANIFEST-\d)");
   return catch_file_errors(database_directory, [&]() -> Status {
     FileIds live_ids;
     const std::deque<Directory> directories = list_directories(database_directory);

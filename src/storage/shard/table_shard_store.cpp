@@ -234,9 +234,8 @@ class TableShardStore final : public ShardStore, private TrackedStore {
     }
     MutexLock lock(maintenance_mutex_);
     DRIFTLESS_RETURN_IF_ERROR(purge_until(position + 1));
-    for (const auto& [space, file] : get_vector_files()) {
-      DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file->clear_unreferenced_data()));
-    }
+    DRIFTLESS_RETURN_IF_ERROR(
+        erase_unreferenced_vectors(tables_, shard_, get_vector_files(), get_last_version() + 1));
     DRIFTLESS_RETURN_IF_ERROR(texts_.schedule_erasure());
     lock.unlock();  // A paced build of a word segment can take long, and a load needs this lock.
     return words_.schedule_erasure().map([] { return true; });

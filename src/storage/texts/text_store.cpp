@@ -6,6 +6,7 @@
 #include "common/concurrency/pacer.h"
 #include "common/concurrency/parallel.h"
 #include "storage/shard/store_rows.h"
+#include "storage/shard/unreferenced_versions.h"
 #include "storage/tables/row_cursor.h"
 #include "storage/texts/dictionary_files.h"
 #include "storage/texts/dictionary_training.h"
@@ -305,34 +306,15 @@ void TextStore::record_purged_count(uint64_t pack_index, size_t purged_count, co
   }
 }
 
-Result<std::vector<Version>> TextStore::list_unreferenced_versions() const {
-  const std::shared_ptr<const PackList> packs = get_packs();
-  std::set<Version> versions;
-  for (Version begin = 0; begin < packs->size() * kPackVersionCount; begin += kGroupVersionCount) {
-    const TextPack& pack = *(*packs)[begin / kPackVersionCount];
-    RowCursor records(tables_, Table::kRecords, make_version_group_prefix(shard_, begin));
-    for (Version version = begin; version < begin + kGroupVersionCount; ++version) {
-      if (pack.is_readable() && pack.find_slot(version) && !records.advance_to_version(version)) {
-        versions.insert(version);
-      }
-    }
-    DRIFTLESS_RETURN_IF_ERROR(records.finish());
-  }
-  // Read after the records, so it includes the versions that were superseded during their scan.
-  DRIFTLESS_RETURN_IF_ERROR(visit_rows({tables_, Table::kState, Key(shard_, StateRow::kSuperseded)},
-                                       [&](std::string_view /*key*/, std::string_view value) {
-                                         return tables_.parse_row<proto::SupersededVersions>(value).map(
-                                             [&](const proto::SupersededVersions& superseded) {
-                                               for (const Version version : superseded.versions()) {
-                                                 versions.erase(version);
-                                               }
-                                             });
-                                       }));
-  return std::vector(versions.begin(), versions.end());
-}
-
 Status TextStore::schedule_erasure() {
-  const Result<std::vector<Version>> unreferenced_versions = list_unreferenced_versions();
+  const std::shared_ptr<const PackList> packs = get_packs();
+  const auto keep_packed_versions = [&](std::vector<Version>& versions) {
+    const TextPack& pack = *(*packs)[versions.front() / kPackVersionCount];
+    std::erase_if(versions, [&](Version version) { return !pack.is_readable() || !pack.find_slot(version); });
+    return Status();
+  };
+  const Result<std::vector<Version>> unreferenced_versions =
+      list_unreferenced_versions(tables_, shard_, packs->size() * kPackVersionCount, keep_packed_versions);
   DRIFTLESS_RETURN_IF_ERROR(unreferenced_versions);
   if (!unreferenced_versions->empty()) {
     RowBatch batch(tables_);
@@ -341,7 +323,6 @@ Status TextStore::schedule_erasure() {
   }
   set_tail_pack(nullptr, 0);
   std::set<uint64_t> pack_indexes = packs_with_purged_texts_;
-  const std::shared_ptr<const PackList> packs = get_packs();
   std::set<uint64_t> checked_ids;
   for (uint64_t pack_index = 0; pack_index < packs->size(); ++pack_index) {
     const TextDictionaryPointer& dictionary = (*packs)[pack_index]->get_dictionary();

@@ -97,9 +97,6 @@ class TextStore {
   // Writes batch, together with the deletion of the first block_count blocks.
   [[nodiscard]] Status remove_blocks(size_t block_count, RowBatch& batch);
   [[nodiscard]] Result<bool> is_live(Version version) const;
-  // Returns the packed versions that are neither live nor awaiting their purge. An older copy of a pack that
-  // an operator has put back has some that no row lists.
-  [[nodiscard]] Result<std::vector<Version>> list_unreferenced_versions() const;
   // False for null, and for a dictionary that no pack may be written with any more.
   bool is_usable(const TextDictionaryPointer& dictionary) const;
   // Makes the dictionary unusable if it holds deleted text.

@@ -1,5 +1,9 @@
 #include "storage/vectors/vector_store.h"
 
+#include <bitset>
+
+#include "storage/shard/unreferenced_versions.h"
+#include "storage/tables/row_summary.h"
 #include "storage/texts/text_pack.h"
 
 namespace driftless {
@@ -44,6 +48,28 @@ Status erase_vectors(const Tables& tables, const VectorFiles& files, std::span<c
   for (const auto& [space, file] : files) {
     DRIFTLESS_RETURN_IF_ERROR(tables.check_status(file->erase_vectors(versions)));
     DRIFTLESS_RETURN_IF_ERROR(tables.check_status(file->sync_files()));
+  }
+  return {};
+}
+
+Status erase_unreferenced_vectors(const Tables& tables, ShardId shard, const VectorFiles& files,
+                                  Version end) {
+  const auto keep_stored_versions = [&](std::vector<Version>& versions) -> Status {
+    std::bitset<kGroupVersionCount> are_stored;
+    for (const auto& [space, file] : files) {
+      DRIFTLESS_RETURN_IF_ERROR(tables.check_status(file->visit_vectors(
+          {versions.front(), versions.back() + 1},
+          [&](const StoredVector& vector) { are_stored.set(vector.version % kGroupVersionCount); })));
+    }
+    std::erase_if(versions, [&](Version version) { return !are_stored[version % kGroupVersionCount]; });
+    return {};
+  };
+  const Result<std::vector<Version>> versions =
+      list_unreferenced_versions(tables, shard, end, keep_stored_versions);
+  DRIFTLESS_RETURN_IF_ERROR(versions);
+  DRIFTLESS_RETURN_IF_ERROR(versions->empty() ? Status() : erase_vectors(tables, files, *versions));
+  for (const auto& [space, file] : files) {
+    DRIFTLESS_RETURN_IF_ERROR(tables.check_status(file->clear_unreferenced_data()));
   }
   return {};
 }

@@ -25,4 +25,8 @@ std::filesystem::path get_vector_path(const Tables& tables, ShardId shard, Space
 [[nodiscard]] Status erase_vectors(const Tables& tables, const VectorFiles& files,
                                    std::span<const Version> versions);
 
+// Durably erases the vectors of the unreferenced versions below end, and the data that no slot locates.
+[[nodiscard]] Status erase_unreferenced_vectors(const Tables& tables, ShardId shard, const VectorFiles& files,
+                                                Version end);
+
 }  // namespace driftless
