@@ -1,7 +1,9 @@
 """A damaged, incomplete or full destination loses no backup, and its ordinary faults end by themselves."""
 
+import base64
 import errno
 import os
+import random
 import shutil
 
 import pytest
@@ -99,6 +101,32 @@ def test_incremental_backup_reuses_no_damaged_pack(shared_cluster, directory_rep
     (backup_id,) = create_backups(shared_cluster, directory_repository, 1)
     flip_bit(find_pack(directory_repository, backup_id), 0)
     verify_backup(directory_repository, directory_repository.create_backup(shared_cluster)["backup"])
+
+
+def test_incremental_backup_reuses_no_overwritten_pack_of_a_large_shard(
+    start_small_cluster, directory_repository
+):
+    """The shard's backup has over 32 MiB, so an increment reads the blocks of only a share of its packs."""
+    cluster, generator = start_small_cluster(), random.Random(1)
+    for batch in range(10):
+        texts = [base64.b64encode(generator.randbytes(6000)).decode() for _ in range(600)]
+        cluster.client.load_passages(
+            [{"id": f"{batch}-{index}", "text": text} for index, text in enumerate(texts)]
+        )
+    directory_repository.create_backup(cluster)
+    for path in directory_repository.path.glob("data/*"):
+        status = path.stat()
+        flip_bit(path, 0)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    verify_backup(directory_repository, directory_repository.create_backup(cluster)["backup"])
+
+    bucket = MemoryBucket()
+    with bucket.serve_repository() as repository:
+        repository.create_backup(cluster)
+        for name, content in bucket.objects.items():
+            if "/data/" in name:
+                bucket.objects[name] = bytes([content[0] ^ 1]) + content[1:]
+        verify_backup(repository, repository.create_backup(cluster)["backup"])
 
 
 def test_second_export_into_one_directory_is_refused(shared_cluster, tmp_path):

@@ -11,6 +11,10 @@ from .http_server import serve_http
 from .repositories import S3Server
 
 
+def get_key(url):
+    return "/".join(url.path.split("/")[2:])
+
+
 class MemoryBucket:
     def __init__(self):
         self.objects = {}
@@ -37,6 +41,8 @@ class MemoryBucket:
                     content = f"<Error><Code>{content}</Code><Message>{content}</Message></Error>".encode()
                 self.send_response_only(status)
                 self.send_header("Content-Length", len(content))
+                if stored := bucket.objects.get(get_key(urlsplit(self.path))):
+                    self.send_header("ETag", f'"{hashlib.md5(stored).hexdigest()}"')
                 self.end_headers()
                 self.wfile.write(content)
 
@@ -47,7 +53,7 @@ class MemoryBucket:
 
     def _handle_request(self, method, url, headers, body):
         """Return the status, and the content or an error code."""
-        key = "/".join(url.path.split("/")[2:])
+        key = get_key(url)
         if method == "PUT":
             error_code, self.next_put_error = self.next_put_error, None
             if error_code:
@@ -68,7 +74,8 @@ class MemoryBucket:
             return 404, "NoSuchKey"
         if not headers["Range"]:
             return 200, self.objects[key]
-        content = self.objects[key][int(re.search(r"\d+", headers["Range"])[0]) :]
+        first, last = re.fullmatch(r"bytes=(\d+)-(\d*)", headers["Range"]).groups()
+        content = self.objects[key][int(first) : int(last) + 1 if last else None]
         return (206, content) if content else (416, "InvalidRange")
 
     def _format_listing(self, query):

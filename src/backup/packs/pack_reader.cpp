@@ -4,16 +4,21 @@
 
 #include "backup/packs/key_tree.h"
 #include "backup/store/stored_message.h"
+#include "common/cluster_version.h"
 
 namespace driftless {
 namespace {
 
+template <typename Value>
+Result<Value> require_object(const std::string& name, Result<Value> result) {
+  if (!result && result.error().code == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kCorruption, "the object {} is missing", name);
+  }
+  return result;
+}
+
 Result<std::string> read_required_object(ObjectStore& store, const std::string& name, uint64_t offset) {
-  return store.read_object(name, offset).map_error([&](Error error) {
-    return error.code == ErrorCode::kNotFound
-               ? Error{ErrorCode::kCorruption, fmt::format("the object {} is missing", name)}
-               : std::move(error);
-  });
+  return require_object(name, store.read_object(name, offset));
 }
 
 tl::unexpected<Error> make_pack_error(const proto::PackReference& reference, std::string_view cause) {
@@ -52,6 +57,10 @@ Status parse_block(std::string_view key, std::string_view encrypted, proto::Back
 Result<OpenedPack> open_pack(ObjectStore& store, const proto::PackReference& reference) {
   return read_required_object(store, reference.name(), reference.directory_offset())
       .and_then([&](const std::string& bytes) { return parse_directory(bytes, reference); });
+}
+
+Result<uint64_t> read_pack_stamp(ObjectStore& store, const std::string& name) {
+  return has_cluster_version(ClusterVersion::kRelease040) ? require_object(name, store.read_stamp(name)) : 0;
 }
 
 Status visit_pack_blocks(ObjectStore& store, const proto::PackReference& reference,

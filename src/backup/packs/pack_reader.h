@@ -18,6 +18,10 @@ struct OpenedPack {
 // Downloads only the directory. Fails with kCorruption if that is damaged, or the pack is missing.
 [[nodiscard]] Result<OpenedPack> open_pack(ObjectStore& store, const proto::PackReference& reference);
 
+// Returns the value for PackReference.stamp, which is zero before cluster version 2. Fails with kCorruption
+// if the pack is missing.
+[[nodiscard]] Result<uint64_t> read_pack_stamp(ObjectStore& store, const std::string& name);
+
 // Gets a block whose arrays have matching sizes, and the space of its digests. It may move from the block.
 using BlockVisitor = absl::FunctionRef<Status(proto::BackupBlock&, SpaceId)>;
 

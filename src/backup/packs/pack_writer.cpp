@@ -2,6 +2,7 @@
 
 #include "backup/catalog.h"
 #include "backup/packs/key_tree.h"
+#include "backup/packs/pack_reader.h"
 #include "backup/store/stored_message.h"
 #include "common/passages/document_id.h"
 
@@ -130,6 +131,9 @@ Status BackupPackWriter::finish_pack() {
   pack.bytes += encode_stored_message(pack.directory);
   pack.reference.set_size_bytes(pack.bytes.size());
   DRIFTLESS_RETURN_IF_ERROR(store_.create_object(pack.reference.name(), pack.bytes));
+  const Result<uint64_t> stamp = read_pack_stamp(store_, pack.reference.name());
+  DRIFTLESS_RETURN_IF_ERROR(stamp);
+  pack.reference.set_stamp(*stamp);
   index_.mutable_totals()->set_uploaded_bytes(index_.totals().uploaded_bytes() + pack.bytes.size());
   *index_.add_packs() = std::move(pack.reference);
   return {};

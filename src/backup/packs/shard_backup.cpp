@@ -10,8 +10,8 @@
 namespace driftless {
 namespace {
 
-// A backup reads all reused packs of a shard up to this size. Of a larger one, it reads another share each
-// time.
+// A backup reads all reused packs of a shard up to this size. Of a larger one, it reads those whose stamp has
+// changed, and another share each time, because a fault of the medium changes no stamp.
 constexpr uint64_t kMaxFullyCheckedBytes = uint64_t{32} << 20;
 constexpr uint32_t kCheckedShareCount = 8;
 
@@ -61,7 +61,11 @@ Status ShardBackup::load_base_pack(const proto::PackReference& reference, bool c
   if (SpaceId{directory.space()} != space_ || is_pack_sparse(reference, *pack)) {
     return {};
   }
-  if (checks_blocks) {
+  const Result<uint64_t> stamp = read_pack_stamp(store_, reference.name());
+  if (!stamp) {
+    return ignore_corruption(stamp.error());
+  }
+  if (checks_blocks || *stamp != reference.stamp()) {
     const Status status =
         visit_pack_blocks(store_, reference, [](proto::BackupBlock&, SpaceId) { return Status(); });
     if (!status) {
@@ -79,6 +83,7 @@ Status ShardBackup::load_base_pack(const proto::PackReference& reference, bool c
   }
   base_packs_.push_back({reference, std::vector<bool>(directory.block_sizes_size())});
   base_packs_.back().reference.clear_passage_count();
+  base_packs_.back().reference.set_stamp(*stamp);
   return {};
 }
 

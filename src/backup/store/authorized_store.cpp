@@ -16,6 +16,10 @@ class AuthorizedStore final : public ObjectStore {
     return check_access_().and_then([&] { return store_->read_object(name, offset); });
   }
 
+  Result<uint64_t> read_stamp(const std::string& name) override {
+    return check_access_().and_then([&] { return store_->read_stamp(name); });
+  }
+
   Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
     return check_access_().and_then([&] { return store_->list_objects(prefix); });
   }

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "backup/store/object_store.h"
+#include "common/hash.h"
 
 namespace driftless {
 namespace {
@@ -54,19 +55,24 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Result<std::string> read_object(const std::string& name, uint64_t offset) override {
-    DRIFTLESS_RETURN_IF_ERROR(check_object_name(name));
-    const fs::path path = root_ / name;
-    const FilePointer file(std::fopen(path.c_str(), "rbe"), std::fclose);
     struct stat status = {};
-    if (!file || fstat(fileno(file.get()), &status) != 0) {
-      return make_path_error("open", path, errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError);
-    }
+    const Result<FilePointer> file = open_object(name, status);
+    DRIFTLESS_RETURN_IF_ERROR(file);
     std::string content(status.st_size - std::min<uint64_t>(offset, status.st_size), '\0');
-    if (fseeko(file.get(), static_cast<off_t>(offset), SEEK_SET) != 0 ||
-        std::fread(content.data(), 1, content.size(), file.get()) != content.size()) {
-      return make_path_error("read", path);
+    if (fseeko(file->get(), static_cast<off_t>(offset), SEEK_SET) != 0 ||
+        std::fread(content.data(), 1, content.size(), file->get()) != content.size()) {
+      return make_path_error("read", root_ / name);
     }
     return content;
+  }
+
+  // No program can set the status change time, so a copy that keeps the modification time has another stamp.
+  Result<uint64_t> read_stamp(const std::string& name) override {
+    struct stat status = {};
+    return open_object(name, status).map([&](const FilePointer& /*file*/) {
+      return hash_bytes(
+          fmt::format("{} {} {}", status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec));
+    });
   }
 
   Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
@@ -97,6 +103,17 @@ class DirectoryStore final : public ObjectStore {
 
  private:
   size_t get_concurrency() const override { return 8; }
+
+  // Sets status. Unlike stat, an open makes NFS refresh its cached attributes.
+  Result<FilePointer> open_object(const std::string& name, struct stat& status) const {
+    DRIFTLESS_RETURN_IF_ERROR(check_object_name(name));
+    const fs::path path = root_ / name;
+    FilePointer file(std::fopen(path.c_str(), "rbe"), std::fclose);
+    if (!file || fstat(fileno(file.get()), &status) != 0) {
+      return make_path_error("open", path, errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError);
+    }
+    return file;
+  }
 
   const fs::path root_;
 };

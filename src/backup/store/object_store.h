@@ -27,6 +27,9 @@ class ObjectStore {
   [[nodiscard]] virtual Status create_object(const std::string& name, std::string_view content) = 0;
   // Returns the content from offset on. Fails with kNotFound if the object does not exist.
   [[nodiscard]] virtual Result<std::string> read_object(const std::string& name, uint64_t offset) = 0;
+  // Returns a hash that changes whenever the object is written or replaced, without reading its content. It
+  // may change at other times too. Fails like read_object.
+  [[nodiscard]] virtual Result<uint64_t> read_stamp(const std::string& name) = 0;
   // Returns the names that start with prefix, which contains the directory, in ascending order. They include
   // what an interrupted create_object has left, under the object's name followed by a dot and a suffix.
   [[nodiscard]] virtual Result<std::vector<std::string>> list_objects(const std::string& prefix) = 0;
@@ -48,8 +51,8 @@ inline bool is_s3_url(std::string_view url) {
 [[nodiscard]] Status check_object_name(std::string_view name);
 
 std::unique_ptr<ObjectStore> create_directory_store(const std::string& path);
-// Fails a create_object or read_object of store with kUnavailable after timeout, and all later ones of this
-// process for url at once, until that call has returned.
+// Fails a create_object, read_object or read_stamp of store with kUnavailable after timeout, and all later
+// ones of this process for url at once, until that call has returned.
 std::unique_ptr<ObjectStore> create_timeout_store(std::unique_ptr<ObjectStore> store, std::string url,
                                                   std::chrono::seconds timeout);
 // A stop request ends the running calls.

@@ -34,6 +34,7 @@ struct S3Request {
 struct S3Response {
   long status = 0;
   std::string body;
+  std::string entity_tag;
 };
 
 size_t append_response(char* bytes, size_t /*item_size*/, size_t byte_count, void* body) {
@@ -96,6 +97,13 @@ class S3Store final : public ObjectStore {
     return send_object_request(name, {.header = offset == 0 ? "" : fmt::format("Range: bytes={}-", offset)},
                                416)
         .map([](S3Response response) { return response.status == 416 ? "" : std::move(response.body); });
+  }
+
+  // The reply to a HEAD would lack the code of an error.
+  Result<uint64_t> read_stamp(const std::string& name) override {
+    return send_object_request(name, {.header = "Range: bytes=0-0"}, 416).map([](const S3Response& response) {
+      return hash_bytes(response.entity_tag);
+    });
   }
 
   Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
@@ -210,6 +218,10 @@ class S3Store final : public ObjectStore {
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
     const CURLcode result = curl_easy_perform(handle);
     curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
+    if (curl_header* header = nullptr;
+        curl_easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK) {
+      response.entity_tag = header->value;
+    }
     curl_easy_reset(handle);
     if (result != CURLE_OK) {
       return make_error(ErrorCode::kUnavailable, "{}", curl_easy_strerror(result));

@@ -32,6 +32,9 @@ class TimeoutStore final : public ObjectStore {
     return call_with_timeout<Result<std::string>>(
         [store = store_, name, offset] { return store->read_object(name, offset); });
   }
+  Result<uint64_t> read_stamp(const std::string& name) override {
+    return call_with_timeout<Result<uint64_t>>([store = store_, name] { return store->read_stamp(name); });
+  }
   Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
     return store_->list_objects(prefix);
   }

@@ -26,6 +26,9 @@ class MemoryStore final : public ObjectStore {
     }
     return found->second.substr(std::min(offset, found->second.size()));
   }
+  Result<uint64_t> read_stamp(const std::string& name) override {
+    return read_object(name, 0).map([](const std::string& content) { return hash_bytes(content); });
+  }
   Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
     std::vector<std::string> names;
     for (auto object = objects.lower_bound(prefix);

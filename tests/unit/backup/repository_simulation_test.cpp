@@ -38,6 +38,9 @@ class SimulatedProcess final : public ObjectStore {
   Result<std::string> read_object(const std::string& name, uint64_t offset) override {
     return wait_for_turn().and_then([&] { return store_.read_object(name, offset); });
   }
+  Result<uint64_t> read_stamp(const std::string& name) override {
+    return wait_for_turn().and_then([&] { return store_.read_stamp(name); });
+  }
   Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
     return wait_for_turn().and_then([&] { return store_.list_objects(prefix); });
   }
