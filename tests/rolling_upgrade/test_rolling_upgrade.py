@@ -1,6 +1,7 @@
 """Clusters that run this build beside that of next_release.cpp, which supports cluster versions 1 to 3."""
 
 import contextlib
+import functools
 import random
 import shutil
 import signal
@@ -250,25 +251,44 @@ def test_rollback_while_no_controller_runs_prevents_finalization(start_cluster):
     assert "(gateway-1)" in send_finalization_until_answered(cluster).expect_error(409)
 
 
+def test_member_that_only_etcd_knows_prevents_finalization(start_cluster):
+    """The controller of a copy of the cluster has such a record for each process that only the original runs."""
+    cluster = start_cluster(shards=1, controllers=1)
+    restart_with_binary(cluster, cluster.list_names(*ROLES), NEXT_BINARY)
+    cluster.wait_until_verified()
+    cluster.kill_processes("controller-0", "node-2")
+    cluster.start_processes("controller-0")
+    cluster.wait_for_state(lambda state: not state["nodes"][2]["alive"], "node-2 is dead")
+    send_finalization = functools.partial(cluster.client.send_request, "POST", "/v1/cluster/finalize-upgrade")
+    wait_until(lambda: "node-2 has not reported" in send_finalization().expect_error(503), "node-2 is named")
+    cluster.start_processes("node-2")
+    cluster.wait_until_verified()
+    assert finalize_upgrade(cluster).stdout == "the cluster version is 3\n"
+
+
 @pytest.mark.parametrize("name", ["node-2", "gateway-1", "controller-1"])
 def test_promises_hold_beside_a_process_that_a_finalization_has_excluded(
     start_cluster, sample_passages, embedders_by_space, name
 ):
-    """It is rolled back after its last heartbeat, and is paused until the finalization has ended."""
+    """It is rolled back after its last heartbeat, and starts only after the finalization."""
     cluster = start_cluster(controllers=2)
     cluster.client.load_passages(sample_passages)
     restart_with_binary(cluster, cluster.list_names(*ROLES), NEXT_BINARY)
     cluster.wait_until_verified()
     with Workload(cluster.urls, sample_passages, search_rate=40) as workload:
-        # A running controller could get a heartbeat before the pause, and then refuse the finalization.
-        controllers = [controller for controller in ("controller-0", "controller-1") if controller != name]
-        cluster.kill_processes(name, *controllers)
+        cluster.kill_processes(name)
+        cluster.wait_for_state(
+            lambda state: state["active_controller"] != name, "another controller is active"
+        )
+        cluster.start_processes(name)
+        # The changes of its release show that it has reported to that controller.
+        for binary in (BINARY, NEXT_BINARY):
+            restart_with_binary(cluster, [name], binary)
+        cluster.wait_until_verified()
+        cluster.kill_processes(name)
+        assert send_finalization_until_answered(cluster).expect_json() == {"cluster_version": 3}
         set_binary(cluster, name, BINARY)
         cluster.start_processes(name)
-        cluster.pause_processes(name)
-        cluster.start_processes(*controllers)
-        assert send_finalization_until_answered(cluster).expect_json() == {"cluster_version": 3}
-        cluster.resume_processes(name)
         wait_until(lambda: REFUSAL in cluster.read_current_log(name), f"{name} logs its refusal")
         workload.wait_for_progress()
         assert read_stored_version(cluster, name) == 2

@@ -56,11 +56,16 @@ Result<Decision> plan_upgrade_finalization(const ClusterModel& model) {
                       fmt::join(upgrade.outdated_members, ", "),
                       member_count > kMaxListedMemberCount ? ", ..." : "");
   }
-  // The record of a member, or of this controller itself, may be older than its rollback.
+  // The record of a member, or of this controller itself, may be older than its rollback. In a copy of the
+  // cluster it has the address of the original's process, which the next frame would finalize.
   for (const auto& [name, state] : model.members) {
-    if (state.sequence == 0 && model.observed_time < model.first_report_deadline) {
-      return make_error(ErrorCode::kUnavailable, "{} has not reported its release to the new controller yet",
-                        name);
+    if (state.sequence == 0) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "{0} has not reported its release to the active controller: start it, or run `driftless nodes "
+          "remove "
+          "{0}` if it is gone",
+          name);
     }
   }
   Decision decision{

@@ -19,6 +19,9 @@ TEST(ReleaseUpgradeTest, finalizes_the_highest_version_that_all_members_support)
   ClusterModel model;
   model.members["node-0"].member = make_member(1, 3);
   model.members["node-1"].member = make_member(1, 2);
+  model.members["node-0"].sequence = 1;
+  EXPECT_THAT(plan_upgrade_finalization(model).error().message, HasSubstr("node-1 has not reported"));
+  model.members["node-1"].sequence = 1;
   model.cluster = plan_upgrade_finalization(model).value().written.at(0).cluster();
   EXPECT_EQ(model.cluster.cluster_version(), 2);
   EXPECT_THAT(plan_upgrade_finalization(model).error().message,
