@@ -41,12 +41,17 @@ def get_advised_flags(message):
     return re.search(r"(?:again with|add) (--[a-z-]+(?: --[a-z-]+)*)", message)[1].split()
 
 
-def run_until_request(cluster, path_prefix, *arguments, before_kill=lambda path: None):
-    """Kill a command at its first request for path_prefix, which the cluster never gets. Return its error output."""
+def run_until_request(cluster, path_prefix, *arguments, before_kill=lambda path: None, after_path_prefix=""):
+    """Kill a command at its first request for path_prefix that follows one for after_path_prefix.
+
+    The cluster never gets that request. Return the command's error output.
+    """
     started = queue.Queue()
+    paths = []
 
     def select_url(path):
-        if not path.startswith(path_prefix):
+        paths.append(path)
+        if not path.startswith(path_prefix) or not any(each.startswith(after_path_prefix) for each in paths):
             return cluster.urls[0]
         before_kill(path)
         started.get().kill()
@@ -129,6 +134,34 @@ def test_earlier_backup_needs_consent_if_the_latest_is_damaged(start_small_clust
         target, "restore", "--backup", earlier_id, *get_advised_flags(result.stderr)
     )
     assert target.client.count_passages() == 20
+
+
+def test_advised_admin_key_resumes_a_restore_whose_keys_are_installed(start_small_cluster, location):
+    source, target = start_small_cluster(), start_small_cluster()
+    load_clauses(source)
+    secret = create_admin_key(source.client, "root")
+    source.run_command("backup", *location, "--api-key", secret)
+    command = ["restore", *location, "--revive-keys"]
+    run_until_request(target, "/v1/restore/finish", *command)
+    assert "admin keys as --api-key" in target.run_command(*command, "--merge", check=False).stderr
+    target.run_command(*command, "--merge", "--api-key", secret)
+    assert connect(target, secret).count_passages() == 20
+
+
+def test_advised_flag_lets_a_prune_pass_an_unfinished_backup(shared_cluster, directory_repository):
+    backup_ids = []
+    for index in range(3):
+        shared_cluster.client.put_passage("lease", f"The rent is {index}.")
+        backup_ids.append(directory_repository.create_backup(shared_cluster)["backup"])
+    # The last backup has no manifest, and its start object names no base.
+    (directory_repository.path / "manifests" / backup_ids[2]).unlink()
+    (directory_repository.path / "started" / backup_ids[2]).write_bytes(b"")
+    command = ["backups", "prune", "--keep-last", 1]
+    advice = directory_repository.run_command(None, *command).stderr
+    paths = set(directory_repository.path.glob("data/*"))
+    assert directory_repository.run_command(None, *command, *get_advised_flags(advice)).stderr == ""
+    assert set(directory_repository.path.glob("data/*")) < paths
+    directory_repository.run_command(None, "restore", "--verify-only", "--backup", backup_ids[1])
 
 
 def test_backup_without_keys_gets_an_admin_key_for_a_later_wall(start_small_cluster, directory_repository):
@@ -246,17 +279,24 @@ def test_restore_with_another_model_waits_for_a_split(start_small_cluster, tmp_p
 
 
 @pytest.mark.long
-def test_restore_into_hundreds_of_shards_resumes_after_each_step(start_small_cluster, location):
+def test_restore_into_hundreds_of_shards_resumes_after_each_step(start_small_cluster, location, tmp_path):
     source, target = start_small_cluster(), start_small_cluster(shards=300, nodes=2)
     source.client.declare_field("fee", "number")
     load_clauses(source, 1000)
+    run_driftless("model", "create", "--seed", 5, "--output", tmp_path / "model")
+    source.run_command("space", "upgrade", "--model", tmp_path / "model", "--wait")
     expected = read_contents(source)
     secret = create_admin_key(source.client, "root")
+    put_wall(connect(source, secret), "conflict", {"client": "c0"}, deny=["group:sales"])
     source.run_command("backup", *location, "--api-key", secret)
     command = ["restore", *location, "--api-key", secret]
     write_path = "/v1/backups/restore" if location[0] == "--repository" else "/v1/bulk"
-    for path_prefix in ("/v1/restore/begin", "/v1/cluster", "/v1/schema/fee", "/v1/import/keys", write_path):
+    for path_prefix in ("/v1/restore/begin", "/v1/cluster", "/v1/space"):
         run_until_request(target, path_prefix, *command)
+    run_until_request(target, "/v1/cluster", *command, after_path_prefix="/v1/space")  # Awaits the model.
+    for path_prefix in ("/v1/schema/fee", "/v1/import/keys", write_path):
+        run_until_request(target, path_prefix, *command)
+    run_until_request(target, "/v1/import/keys", *command, after_path_prefix=write_path)  # The walls.
 
     # The last step opens the first shard, and cannot reach those of the other node.
     response = connect(target, secret).send_request("GET", "/v1/cluster")
@@ -271,6 +311,7 @@ def test_restore_into_hundreds_of_shards_resumes_after_each_step(start_small_clu
     run_until_request(target, "/v1/restore/finish", *command, before_kill=finish_partially)
     target.start_processes(other_node)
     assert "already finished" in target.run_command(*command).stdout
+    assert list_wall_names(connect(target, secret)) == ["conflict"]
     passages = connect(target, secret).list_passages()
     assert {passage["id"]: passage["text"] for passage in passages} == {
         passage_id: passage["text"] for passage_id, passage in expected.items()

@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from support import text_packs
 from support.database_files import get_database
 from support.waiting import wait_until
@@ -16,7 +15,6 @@ def write_passages(cluster, prefix, count, word="due"):
     )
 
 
-@pytest.mark.long
 def test_pack_of_another_history_is_not_served(start_cluster, tmp_path):
     cluster = start_cluster(shards=1, replicas=3, nodes=3, gateways=1, controllers=1)
     pack_paths = [get_database(cluster, name) / "texts/0/000001.pack" for name in cluster.list_names("node")]
