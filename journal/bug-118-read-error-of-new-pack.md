@@ -16,7 +16,8 @@ One `pread` of a newly written pack failed. The node moved its intact database t
 
 It opens the pack once more after a read error. A second read error makes the node reopen its database, and discard nothing.
 
-An unreadable `CURRENT` or `IDENTITY` file is still never replaced. Counting its read errors like those of a table would be wrong: a fault of the whole disk can fail those reads first, and must not discard the database.
+A node also retried for ever if `CURRENT` or `IDENTITY` was unreadable, because only the read errors of tables counted toward a replacement. These now count too, but only while the disk still
+reads a manifest that has been evicted from the page cache. A fault of the whole disk thus discards nothing. Writing `CURRENT` again was rejected: only that file tells which manifest is the right one.
 
 ## Cost
 
@@ -24,4 +25,4 @@ None.
 
 ## Tests
 
-`tests/storage/test_pack_read_error.py`.
+`tests/storage/test_pack_read_error.py` and `test_unreadable_header_files.py`.

@@ -1,9 +1,7 @@
 """A damaged, incomplete or full destination loses no backup, and its ordinary faults end by themselves."""
 
-import base64
 import errno
 import os
-import random
 import shutil
 
 import pytest
@@ -13,6 +11,7 @@ from support.disk_faults import DiskFaults
 from support.http_proxy import run_http_proxy
 from support.memory_bucket import MemoryBucket
 from support.preload import preload_library
+from support.repositories import load_large_shard
 
 pytestmark = pytest.mark.xdist_group("damaged_storage")
 
@@ -106,13 +105,8 @@ def test_incremental_backup_reuses_no_damaged_pack(shared_cluster, directory_rep
 def test_incremental_backup_reuses_no_overwritten_pack_of_a_large_shard(
     start_small_cluster, directory_repository
 ):
-    """The shard's backup has over 32 MiB, so an increment reads the blocks of only a share of its packs."""
-    cluster, generator = start_small_cluster(), random.Random(1)
-    for batch in range(10):
-        texts = [base64.b64encode(generator.randbytes(6000)).decode() for _ in range(600)]
-        cluster.client.load_passages(
-            [{"id": f"{batch}-{index}", "text": text} for index, text in enumerate(texts)]
-        )
+    cluster = start_small_cluster()
+    load_large_shard(cluster)
     directory_repository.create_backup(cluster)
     for path in directory_repository.path.glob("data/*"):
         status = path.stat()
@@ -125,7 +119,7 @@ def test_incremental_backup_reuses_no_overwritten_pack_of_a_large_shard(
         repository.create_backup(cluster)
         for name, content in bucket.objects.items():
             if "/data/" in name:
-                bucket.objects[name] = bytes([content[0] ^ 1]) + content[1:]
+                bucket.put_object(name, bytes([content[0] ^ 1]) + content[1:])
         verify_backup(repository, repository.create_backup(cluster)["backup"])
 
 

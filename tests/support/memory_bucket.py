@@ -18,10 +18,15 @@ def get_key(url):
 class MemoryBucket:
     def __init__(self):
         self.objects = {}
+        self.entity_tags = {}  # By key. A server stores them with each PUT.
         self.max_listed_count = (
             None  # Truncates each listing without a continuation token, like ListObjects v1.
         )
         self.next_put_error = None  # The error code of a 400 for the next PUT.
+
+    def put_object(self, key, content):
+        self.objects[key] = content
+        self.entity_tags[key] = f'"{hashlib.md5(content).hexdigest()}"'
 
     @contextlib.contextmanager
     def serve_repository(self):
@@ -41,8 +46,8 @@ class MemoryBucket:
                     content = f"<Error><Code>{content}</Code><Message>{content}</Message></Error>".encode()
                 self.send_response_only(status)
                 self.send_header("Content-Length", len(content))
-                if stored := bucket.objects.get(get_key(urlsplit(self.path))):
-                    self.send_header("ETag", f'"{hashlib.md5(stored).hexdigest()}"')
+                if entity_tag := bucket.entity_tags.get(get_key(urlsplit(self.path))):
+                    self.send_header("ETag", entity_tag)
                 self.end_headers()
                 self.wfile.write(content)
 
@@ -63,7 +68,7 @@ class MemoryBucket:
                 return 400, "InvalidRequest"
             if key in self.objects and headers["If-None-Match"] == "*":
                 return 412, "PreconditionFailed"
-            self.objects[key] = body
+            self.put_object(key, body)
             return 200, b""
         if method == "DELETE":
             self.objects.pop(key, None)

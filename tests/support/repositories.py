@@ -1,8 +1,10 @@
 """Backup repositories in a directory, and on a MinIO server on the loopback interface."""
 
+import base64
 import contextlib
 import json
 import os
+import random
 import re
 import shutil
 import subprocess
@@ -130,6 +132,16 @@ def run_s3_server(directory):
         finally:
             server.kill()
             ports.release()
+
+
+def load_large_shard(cluster):
+    """Its backup has over 32 MiB, so an increment reads the blocks of only a share of its packs."""
+    generator = random.Random(1)
+    for batch in range(10):
+        texts = [base64.b64encode(generator.randbytes(6000)).decode() for _ in range(600)]
+        cluster.client.load_passages(
+            [{"id": f"{batch}-{index}", "text": text} for index, text in enumerate(texts)]
+        )
 
 
 def read_contents(cluster):
