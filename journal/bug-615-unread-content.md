@@ -22,14 +22,18 @@ the EMF picture are read. They hold what Word shows, with a spreadsheet's number
 `pdftoppm` renders each page without text at 36 dpi. The page is a scan if it has dark pixels outside its words that are no straight lines. A list of the pages' images
 was not tried: it would report the blank backs of a duplex scan, and miss letters that are drawn as outlines.
 
+In a file with images, a page with at most 200 letters is rendered too, since a scan may have a typed heading or signature. It counts if ten bands of such pixels have the height of
+print. All 12 test pages from three rasterized documents were found: plain, with a heading, skewed and faint, and cropped to a few lines.
+
 Content that cannot be read is an error with the exit code 1, and the rest of the document is stored. Refusing the whole file would lose its other pages.
 
 ## Cost
 
-Of 1,759 public PDFs, 24 had the warning, and 5 have the error. Those pages hold pictures, which only OCR could tell from text. A sync does not repeat the error for
+Of 1,759 public PDFs, 24 had the warning, and 7 have the error. Their pages hold pictures or fonts without a mapping, which only OCR could tell from text. A scan on a page with
+more text is not detected. Rendering the sparse pages raised the time for those files from 38 to 56 s, in one run on a busy machine, and most for files of one page. A sync does not repeat the error for
 an unchanged file. The binary needs libgsf.
 
 ## Tests
 
-`tests/ingest/test_word_embedded_files.py`, `test_listnum_fields_have_their_numbers`, `test_scanned_page_fails_the_load_and_the_other_pages_are_stored` and
-`test_blank_page_is_no_error`.
+`tests/ingest/test_word_embedded_files.py`, `test_listnum_fields_have_their_numbers`, `test_scanned_page_fails_the_load_and_the_other_pages_are_stored`,
+`test_blank_page_is_no_error` and `test_scan_below_a_typed_heading_fails_the_load`.

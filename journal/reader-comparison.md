@@ -26,7 +26,7 @@ cluster's. A model read samples of the differences in each file, because the ref
 | 207 PDFs | `pdftotext` in its default order | 152 | 58,217 | 28 | 198, then 193 | 5,734 | 107, then 105 |
 | 1,058 PDFs of pdf.js | The same | 440, then 442 | 40,427 | 27, then 28 | 287, then 279 | 4,581 | 94, then 92 |
 | 436 Word files as LibreOffice prints them | pandoc, on the Word file | 362 | 45,744 | 29 | 106 | 4,979 | 56, then 54 |
-| 4 more, in Arabic and Persian | The same | 4 | 15,287 | 1,121, then 466 | 1,204, then 1,201 | 2,155 | 1,902, then 1,461 |
+| 4 more, in Arabic and Persian | The same | 4 | 15,287 | 1,121, then 93 | 1,204, then 1,177 | 2,155 | 1,902, then 1,461 |
 
 The files that were not compared were refused by name, or have no reference. Most refused PDFs are tiny tests of drawing, without text outside the stamp zone.
 
@@ -37,7 +37,7 @@ The files that were not compared were refused by name, or have no reference. Mos
 | The HTML alternative has text that the plain one lacks. It was dropped without a word. | 10 of 262 e-mails gained paragraphs | Its paragraphs with three successive words that the plain body lacks become notes. |
 | Word's imported files, embedded objects and EMF pictures | 23 of 462 gained text | [Bug 615](bug-615-unread-content.md) |
 | A `<span>` that a style sheet shows as a block: `200Agents` | 7 of 123 | Selectors of names, classes and IDs are matched. |
-| Arabic lam and alef in reverse order | All 4 | Poppler gives a ligature's letters in reading order within a word in visual order, and no box for each. They are swapped back where the spelling is impossible. |
+| Arabic lam and alef in reverse order | All 4 | [Bug 1050](bug-1050-arabic-ligature.md) |
 | `hy per` at a change of font, and `messagepersists` in a recognized scan | 3 and 2 | Two lowercase parts join if their gap is below 0.035 of the height, in any font. |
 | A sentence cut before `« Annuler »`, or in Chinese after a line with digits | 2 and 1 | The opening mark counts with its word, and a Chinese line that reaches the edge continues. |
 | A form without the font ZapfDingbats was refused as damaged. | 2 | That message of Poppler is ignored. |
@@ -51,7 +51,7 @@ Storing both alternatives whole would double every e-mail, and preferring HTML w
 - In the e-mails, 663 of the 664 are header lines that Python takes for the body, or parts that a warning names.
 - The missed sentences of text files are in one Welsh corpus, at its passages' ends. In the sampled PDFs, most are headings or footnote marks that `pdftotext` joins to a
   sentence. Text at an angle and overlaid text still break.
-- Arabic from LibreOffice is poor: a ligature within a word, as in `خلال`, has the letters of `خالل`, and Poppler splits many words at their marks.
+- Arabic from LibreOffice is poor: bug 1050 remains, and many words are split.
 
 ## What failed
 
@@ -60,9 +60,15 @@ holds only between lowercase letters. A stricter limit for overlaps split the wo
 
 ## Cost
 
-The 1,759 PDFs took 39.7 s before and 38.0 s after, the Word files 1.6 and 1.7 s, and the e-mails 1.3 and 1.0 s, in one run on a busy machine.
+The 1,759 PDFs took 39.7 s before and 38.0 s after, without the rendering of sparse pages (bug 615), the Word files 1.6 and 1.7 s, and the e-mails 1.3 and 1.0 s, in one run on a busy machine.
 
 ## Variants
 
 23 variants each of a text, a Markdown and an e-mail file (line ends, byte order marks, Unicode forms and others) showed no silent loss. An e-mail whose lines end
-with CR alone was refused as truncated, and the message now names that cause.
+with CR alone was refused as truncated, and the message now names that cause. Nor did 69 variants of a manifest and 43 of a passage file.
+
+## Stored documents
+
+Release 0.3.0 loaded all these files, and this build synced them. 38 of about 1,840 documents kept their text with the warning of bug 930. In those that were read, the causes were
+struck text, table headers and superscripts that 0.3.0 had dropped, header fields, and some of the PDFs whose words now have another order. Form values and ligatures are recorded as both omitted and added text,
+which lets the sync accept their new positions. It kept the text of none of the 50 documents from the new tests.

@@ -330,19 +330,19 @@ def test_scan_is_refused(load_refused_file, tmp_path, stamp):
     assert "scan without text on 2 of its 3 pages" in load_refused_file(tmp_path / "scan.pdf")
 
 
-@pytest.mark.parametrize("blank_page_count", [0, 4])
+@pytest.mark.parametrize("blank_page_count", [0, 9])
 def test_scanned_page_fails_the_load_and_the_other_pages_are_stored(
     cluster, read_document, tmp_path, blank_page_count
 ):
     footer = (72, 100, "Envelope 7F3A91C2")
     pages = [
         [(72, 600, f"The {topic} is delivered."), footer]
-        for topic in ("oak", "ash", "elm", "fir", "yew", "pine")
+        for topic in ["oak", "ash", "elm", "fir", "yew", "box", "bay", "fig", "gum", "teak", "pine"]
     ]
     pages[2:2] = [[make_scan(1), footer], *[[make_scan(0), footer]] * blank_page_count]
     write_pdf(path := tmp_path / "signed.pdf", pages)
     result = cluster.run_command("load", "--documents", path, check=False)
-    assert result.returncode == 1 and "signed.pdf" in result.stderr and "have no text: 3;" in result.stderr
+    assert result.returncode == 1 and "signed.pdf" in result.stderr and "are not read: 3;" in result.stderr
     assert read_document(path).list_missed(["oak is delivered", "pine is delivered"]) == []
 
 
@@ -352,6 +352,19 @@ def test_scanned_page_fails_the_load_and_the_other_pages_are_stored(
 def test_blank_page_is_no_error(cluster, tmp_path, page):
     write_pdf(path := tmp_path / "signed.pdf", [make_page([FILLER]), make_page([SENTENCE_START]), page])
     assert "signed.pdf" not in cluster.run_command("load", "--documents", path).stderr
+
+
+@pytest.mark.parametrize(
+    ("picture", "exit_code"),
+    [(make_scan(20), 1), (make_scan(3), 0), (make_scan(0) + "72 200 400 400 re f\n", 0)],
+    ids=["scan", "logo", "photograph"],
+)
+def test_scan_below_a_typed_heading_fails_the_load(cluster, tmp_path, picture, exit_code):
+    write_pdf(
+        path := tmp_path / "exhibit.pdf", [make_page([FILLER]), [picture, (72, 680, "Deed of the seller")]]
+    )
+    result = cluster.run_command("load", "--documents", path, check=False)
+    assert (result.returncode, "are not read: 2;" in result.stderr) == (exit_code, exit_code == 1)
 
 
 def damage_stream(content):

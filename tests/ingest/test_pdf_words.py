@@ -6,7 +6,7 @@ import re
 import zlib
 
 import pytest
-from support.pdf import make_page, write_pdf
+from support.pdf import ARABIC_GLYPHS, make_page, write_pdf, write_right_to_left_pdf
 
 pytestmark = pytest.mark.xdist_group("pdf_words")
 
@@ -186,13 +186,6 @@ def test_quotation_that_wraps_at_its_opening_mark_stays_in_its_passage(load_page
     assert "cliquant sur « Interrompre" in load_pages([make_page(lines)]).texts[0]
 
 
-def write_right_to_left_pdf(path, line, glyph_names):
-    """The letters from "à" on stand for glyph_names."""
-    write_pdf(path, [[(72, 700, line)]])
-    font = f"/Encoding<</Differences[224{glyph_names}]>>/FirstChar 32/LastChar 231/Widths[{'500 ' * 200}]"
-    path.write_text(path.read_text().replace("/Encoding/WinAnsiEncoding", font))
-
-
 def test_number_beside_a_latin_name_in_hebrew_matches_in_both_orders(load_file, tmp_path):
     write_right_to_left_pdf(
         path := tmp_path / "he.pdf", "àá áà àà Halcyon Fund 2020 áá àá", "/afii57664/afii57665"
@@ -201,10 +194,9 @@ def test_number_beside_a_latin_name_in_hebrew_matches_in_both_orders(load_file, 
 
 
 def test_arabic_ligature_of_lam_and_alef_is_in_reading_order(load_file, tmp_path):
-    write_right_to_left_pdf(
-        path := tmp_path / "ar.pdf", "ââãá à", "/uni0644_uni0627/uni0627/uni0645/uni0644_uni0623"
-    )
-    assert load_file(path).texts == ["لا الأمم"]
+    write_right_to_left_pdf(path := tmp_path / "ar.pdf", "âàä ââãá à", ARABIC_GLYPHS)
+    document = load_file(path)
+    assert document.texts[0].startswith("لا الأمم ") and document.has_phrase("سلام")
 
 
 def test_form_without_the_font_of_its_check_boxes_is_read(load_pages):

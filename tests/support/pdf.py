@@ -1,15 +1,19 @@
 """Writes minimal PDF files."""
 
+# Lam with alef, alef, meem, lam with alef and hamza, and seen.
+ARABIC_GLYPHS = "/uni0644_uni0627/uni0627/uni0645/uni0644_uni0623/uni0633"
+
 
 def format_text(x, y, text, size=12, direction="1 0 0 1"):
     return f"BT/F {size} Tf {direction} {x} {y} Tm<{text.encode('cp1252').hex()}>Tj ET\n"
 
 
 def make_scan(line_count):
-    """Returns the operators of a picture that fills the page, with dark strokes in each of its first lines."""
-    rows = [b"\xff" * 64] * 8 + [b"\xff" * 8 + b"\x00\xff" * 24 + b"\xff" * 8, b"\xff" * 64] * line_count
-    pixels = b"".join(rows).ljust(64 * 64, b"\xff")
-    return f"q 612 0 0 792 0 0 cm BI/W 64/H 64/BPC 8/CS/G/F/AHx ID {pixels.hex()}> EI Q\n"
+    """Returns the operators of a picture that fills the page, and has lines of dark strokes."""
+    blank = b"\xff" * 64
+    line = b"\xff" * 8 + b"\x00\xff" * 24 + b"\xff" * 8
+    pixels = (blank * 16 + (line + blank) * line_count).ljust(64 * 96, b"\xff")
+    return f"q 612 0 0 792 0 0 cm BI/Subtype/Image/W 64/H 96/BPC 8/CS/G/F/AHx ID {pixels.hex()}> EI Q\n"
 
 
 def make_page(lines, line_height=14, x=72, y=700):
@@ -37,3 +41,10 @@ def write_pdf(path, pages):
         references += f"{len(body):010} 00000 n \n"
         body += f"{number} 0 obj\n{content}\nendobj\n"
     path.write_text(f"{body}{references}trailer<</Size {size}/Root 1 0 R>>\nstartxref\n{len(body)}\n%%EOF\n")
+
+
+def write_right_to_left_pdf(path, line, glyph_names):
+    """The letters of line from "à" to "ç" stand for glyph_names."""
+    write_pdf(path, [[(72, 700, line)]])
+    font = f"/Encoding<</Differences[224{glyph_names}]>>/FirstChar 32/LastChar 231/Widths[{'500 ' * 200}]"
+    path.write_text(path.read_text().replace("/Encoding/WinAnsiEncoding", font))

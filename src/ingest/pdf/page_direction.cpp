@@ -10,6 +10,7 @@
 #include <cmath>
 
 #include "common/text.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {
@@ -253,6 +254,22 @@ std::string reorder_lam_alef_ligatures(std::string& line) {
     line = text.substr(1, line.size());
   }
   return moved_letters;
+}
+
+std::vector<std::string> list_lam_alef_spellings(std::string_view line) {
+  constexpr size_t kLetterBytes = 2;
+  std::vector<std::string> spellings;
+  for (const absl::string_view word : absl::StrSplit(std::string(line), ' ')) {
+    for (size_t end = word.size(); end >= 3 * kLetterBytes; --end) {
+      const std::string_view prefix(word.data(), end);
+      if (ends_with_any(prefix, {"ال", "أل", "إل", "آل"})) {
+        const auto lam = spellings.emplace_back(word).begin() + static_cast<ptrdiff_t>(end - kLetterBytes);
+        std::swap_ranges(lam - kLetterBytes, lam, lam);
+        break;
+      }
+    }
+  }
+  return spellings;
 }
 
 }  // namespace driftless

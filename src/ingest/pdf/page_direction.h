@@ -31,4 +31,8 @@ std::optional<std::string> move_numbers_behind_opposite_runs(std::string_view li
 // where Arabic cannot have the result. Returns the letters that it has moved.
 std::string reorder_lam_alef_ligatures(std::string& line);
 
+// Returns each word of line that may have such a ligature after its first letter, with the last one
+// reordered.
+std::vector<std::string> list_lam_alef_spellings(std::string_view line);
+
 }  // namespace driftless

@@ -334,6 +334,10 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
     }
   }
   attach_separate_labels(page.lines);
+  // The page's fonts have the ligature of lam and alef.
+  for (const PdfLine& line : page.moved_text.empty() ? std::span<const PdfLine>() : page.lines) {
+    std::ranges::move(list_lam_alef_spellings(line.text), std::back_inserter(page.alternative_texts));
+  }
   page.moved_text += value_text;
   return page;
 }

@@ -25,6 +25,7 @@ void PdfCatalog::read_objects(std::string_view objects) {
   constexpr std::string_view kDictionaryOrReference = "<123456789";
   has_embedded_files |= has_entry(objects, "/EmbeddedFiles", kDictionaryOrReference);
   has_collection |= has_entry(objects, "/Collection", kDictionaryOrReference);
+  has_images |= has_entry(objects, "/Image", "/>");
   is_dynamic_form |= has_entry(objects, "/NeedsRendering", "t");
 }
 

@@ -11,6 +11,7 @@ struct PdfCatalog {
 
   bool has_embedded_files = false;
   bool has_collection = false;  // With embedded files, that is a portfolio.
+  bool has_images = false;      // Other than inline ones, which are small.
   bool is_dynamic_form = false;
 };
 

@@ -164,7 +164,7 @@ Result<ConvertedPdf> convert_to_word_boxes(std::string_view pdf_bytes) {
                     pdf_bytes);
   DRIFTLESS_RETURN_IF_ERROR(outcome);
   DRIFTLESS_RETURN_IF_ERROR(check_outcome(outcome->status, outcome->messages));
-  return ConvertedPdf{std::move(outcome->output), catalog.is_dynamic_form, catalog.has_embedded_files};
+  return ConvertedPdf{std::move(outcome->output), catalog};
 }
 
 std::string render_pages(std::string_view pdf_bytes, size_t first_page_number, size_t last_page_number) {

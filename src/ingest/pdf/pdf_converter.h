@@ -5,13 +5,13 @@
 #include <string_view>
 
 #include "common/result.h"
+#include "ingest/pdf/pdf_catalog.h"
 
 namespace driftless {
 
 struct ConvertedPdf {
   std::string xhtml;  // What parse_word_boxes() reads.
-  bool is_dynamic_form = false;
-  bool has_embedded_files = false;
+  PdfCatalog catalog;
 };
 
 // Fails if the file is encrypted, damaged or a portfolio, or exceeds a limit of file_limits.h, or if

@@ -13,15 +13,17 @@ namespace {
 
 // Where a service stamps a scan, in points from its top or bottom.
 constexpr float kStampZone = 40;
+// Of a page that may be a scan with a typed heading or signature.
+constexpr ptrdiff_t kMaxSparseLetterCount = 200;
 
-bool has_readable_text(const PdfPage& page) {
+ptrdiff_t rate_page_readability(const PdfPage& page) {
   ptrdiff_t readability = 0;
   for (const PdfLine& line : page.lines) {
     const float middle = line.box.get_middle();
     const bool is_stamp = std::min(middle, page.height - middle) < kStampZone && middle < page.height;
     readability += is_stamp ? 0 : rate_readability(line.text);
   }
-  return readability > 0;
+  return readability;
 }
 
 // In each language, the page that stands in for a dynamic form asks for Adobe's viewer.
@@ -40,7 +42,7 @@ std::string format_page_list(std::span<const size_t> page_numbers) {
 
 struct PdfText {
   StructuredText document;
-  std::vector<size_t> empty_page_numbers;
+  std::vector<SparsePage> sparse_pages;
 };
 
 Result<PdfText> read_pages(std::string_view xhtml) {
@@ -49,17 +51,19 @@ Result<PdfText> read_pages(std::string_view xhtml) {
     pages.push_back(group_page_lines(std::move(words), static_cast<uint32_t>(pages.size() + 1)));
   }));
   const std::string added_text = extract_margins(pages);
-  std::vector<size_t> empty_page_numbers;
+  std::vector<SparsePage> sparse_pages;
   for (size_t index = 0; index < pages.size(); ++index) {
-    if (!has_readable_text(pages[index])) {
-      empty_page_numbers.push_back(index + 1);
+    if (const ptrdiff_t readability = rate_page_readability(pages[index]);
+        readability <= kMaxSparseLetterCount) {
+      sparse_pages.push_back({index + 1, readability > 0});
     }
   }
-  if (pages.empty() || empty_page_numbers.size() * 2 > pages.size()) {
+  const size_t empty_page_count = std::ranges::count(sparse_pages, false, &SparsePage::has_text);
+  if (pages.empty() || empty_page_count * 2 > pages.size()) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "the file is a scan without text on {} of its {} pages: run text recognition (OCR) on it",
-        empty_page_numbers.size(), pages.size());
+        empty_page_count, pages.size());
   }
   extract_footnotes(pages);
   TextBuilder builder;
@@ -81,7 +85,7 @@ Result<PdfText> read_pages(std::string_view xhtml) {
   }
   Result<StructuredText> document = std::move(builder).finish_text();
   DRIFTLESS_RETURN_IF_ERROR(document);
-  return PdfText{std::move(*document), std::move(empty_page_numbers)};
+  return PdfText{std::move(*document), std::move(sparse_pages)};
 }
 
 }  // namespace
@@ -92,22 +96,25 @@ Result<FileText> read_pdf(std::string_view file_bytes) {
   Result<PdfText> pages = read_pages(converted->xhtml);
   DRIFTLESS_RETURN_IF_ERROR(pages);
   FileText text{std::move(pages->document)};
-  if (converted->is_dynamic_form) {
+  if (converted->catalog.is_dynamic_form) {
     if (is_form_placeholder(text.document.text)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the file is a dynamic XFA form, whose pages have no text: print it to a PDF file");
     }
     text.warnings.emplace_back("the file is a dynamic XFA form, and only its stored pages are read");
   }
-  if (converted->has_embedded_files) {
+  if (converted->catalog.has_embedded_files) {
     text.warnings.emplace_back(
         "its attached files are not read: extract them, for example with `pdfdetach -saveall`");
   }
+  if (!converted->catalog.has_images) {
+    std::erase_if(pages->sparse_pages, [](const SparsePage& page) { return page.has_text; });
+  }
   if (const std::vector<size_t> page_numbers =
-          select_scanned_pages(file_bytes, converted->xhtml, pages->empty_page_numbers);
+          select_scanned_pages(file_bytes, converted->xhtml, pages->sparse_pages);
       !page_numbers.empty()) {
     text.errors.push_back(fmt::format(
-        "these pages are scans or pictures, and have no text: {}; run text recognition (OCR) on them",
+        "the scans or pictures on these pages are not read: {}; run text recognition (OCR) on them",
         format_page_list(page_numbers)));
   }
   return text;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <numeric>
 #include <optional>
 
 #include "common/text.h"
@@ -47,13 +48,12 @@ std::vector<bool> mark_dark_pixels(const PageImage& image) {
   return is_dark;
 }
 
-bool has_unread_content(const PageImage& image, const PageWords& page) {
+// Returns for each row of pixels the count of those that show neither a readable word nor a straight line.
+std::vector<size_t> count_unread_pixels(const PageImage& image, const PageWords& page) {
   // Logos, punched holes and the shadows of a scanner lie within half an inch of an edge.
   constexpr size_t kBorderPixels = kPageImageDpi / 2;
   // A rule is narrower than this.
   constexpr size_t kStepPixels = 2;
-  // About three words.
-  constexpr size_t kMinPixelCount = 60;
   constexpr float kPixelsPerPoint = kPageImageDpi / 72.0F;
   constexpr size_t kMaxMaskedWordCount = 1000;
   std::vector<bool> is_dark = mark_dark_pixels(image);
@@ -69,14 +69,41 @@ bool has_unread_content(const PageImage& image, const PageWords& page) {
                 row + to_pixel(word.box.right + 4, image.width), false);
     }
   }
-  size_t pixel_count = 0;
+  std::vector<size_t> pixel_counts(image.height);
   for (size_t y = kBorderPixels; y + kBorderPixels < image.height; ++y) {
     for (size_t x = kBorderPixels; x + kBorderPixels < image.width; ++x) {
       const size_t index = y * image.width + x;
-      pixel_count += is_dark[index] && is_dark[index + kStepPixels * (image.width + 1)] ? 1 : 0;
+      pixel_counts[y] += is_dark[index] && is_dark[index + kStepPixels * (image.width + 1)] ? 1 : 0;
     }
   }
-  return pixel_count >= kMinPixelCount;
+  return pixel_counts;
+}
+
+// A photograph or a logo does not alternate between dark and light rows at the pitch of a text.
+size_t count_print_lines(std::span<const size_t> pixel_counts) {
+  constexpr size_t kMinLinePixelCount = 20;
+  constexpr size_t kMaxLineHeight = kPageImageDpi / 6;
+  size_t line_count = 0;
+  size_t height = 0;
+  size_t peak = 0;
+  for (const size_t count : pixel_counts) {
+    if (count >= kMinLinePixelCount && 2 * count >= peak) {
+      ++height;
+      peak = std::max(peak, count);
+    } else {
+      line_count += height != 0 && height <= kMaxLineHeight ? 1 : 0;
+      height = peak = 0;
+    }
+  }
+  return line_count;
+}
+
+bool has_unread_content(const PageImage& image, const PageWords& words, const SparsePage& page) {
+  constexpr size_t kMinPixelCount = 60;  // About three words.
+  constexpr size_t kMinLineCount = 10;
+  const std::vector<size_t> pixel_counts = count_unread_pixels(image, words);
+  return page.has_text ? count_print_lines(pixel_counts) >= kMinLineCount
+                       : std::reduce(pixel_counts.begin(), pixel_counts.end()) >= kMinPixelCount;
 }
 
 }  // namespace
@@ -93,27 +120,30 @@ ptrdiff_t rate_readability(std::string_view text) {
 }
 
 std::vector<size_t> select_scanned_pages(std::string_view pdf_bytes, std::string_view xhtml,
-                                         std::span<const size_t> page_numbers) {
+                                         std::span<const SparsePage> pages) {
   std::vector<size_t> scanned_page_numbers;
-  if (page_numbers.empty()) {
+  if (pages.empty()) {
     return scanned_page_numbers;
   }
   // A range also renders the pages between, whereas each process may use all of its limits.
-  constexpr size_t kMaxProcessCount = 4;
-  const bool renders_range = page_numbers.size() > kMaxProcessCount;
+  constexpr size_t kMaxProcessCount = 8;
+  const bool renders_range = pages.size() > kMaxProcessCount;
   std::string images;
   std::string_view remaining_images;
   size_t page_number = 0;
-  const Status status = parse_word_boxes(xhtml, [&](const PageWords& page) {
-    const bool is_selected = std::ranges::binary_search(page_numbers, ++page_number);
-    if (is_selected && (!renders_range || page_number == page_numbers.front())) {
-      remaining_images = images =
-          render_pages(pdf_bytes, page_number, renders_range ? page_numbers.back() : page_number);
+  auto page = pages.begin();
+  const Status status = parse_word_boxes(xhtml, [&](const PageWords& words) {
+    ++page_number;
+    const bool is_selected = page != pages.end() && page->number == page_number;
+    if (is_selected && (!renders_range || page == pages.begin())) {
+      images = render_pages(pdf_bytes, page_number, renders_range ? pages.back().number : page_number);
+      remaining_images = images;
     }
     const std::optional<PageImage> image = consume_page_image(remaining_images);
-    if (is_selected && (!image || has_unread_content(*image, page))) {
+    if (is_selected && (image ? has_unread_content(*image, words, *page) : !page->has_text)) {
       scanned_page_numbers.push_back(page_number);
     }
+    page += is_selected ? 1 : 0;
   });
   DRIFTLESS_CHECK(status.has_value());
   return scanned_page_numbers;

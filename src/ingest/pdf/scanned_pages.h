@@ -11,9 +11,15 @@ namespace driftless {
 // Unicode gives.
 ptrdiff_t rate_readability(std::string_view text);
 
-// Returns those of the ascending page_numbers that show more than readable words and straight lines, or that
-// cannot be rendered. xhtml is what convert_to_word_boxes() has returned for pdf_bytes.
+struct SparsePage {
+  size_t number = 0;
+  bool has_text = false;  // Such as a typed heading or a signature above a scan.
+};
+
+// Returns the numbers of those of the ascending pages that show unread content. For a page without text, that
+// is anything but readable words and straight lines, or a failure to render it. For any other, it is lines of
+// print. xhtml is what convert_to_word_boxes() has returned for pdf_bytes.
 std::vector<size_t> select_scanned_pages(std::string_view pdf_bytes, std::string_view xhtml,
-                                         std::span<const size_t> page_numbers);
+                                         std::span<const SparsePage> pages);
 
 }  // namespace driftless
