@@ -8,18 +8,11 @@
 namespace driftless {
 namespace {
 
-constexpr uint64_t kReserveDivisor = 16;
-constexpr uint64_t kMaxReserveBytes = uint64_t{512} << 20;
-
 uint64_t compute_shortage_bytes(uint64_t required_bytes, uint64_t free_bytes) {
   return required_bytes - std::min(required_bytes, free_bytes);
 }
 
 }  // namespace
-
-uint64_t compute_disk_reserve_bytes(uint64_t disk_size_bytes) {
-  return std::min(disk_size_bytes / kReserveDivisor, kMaxReserveBytes);
-}
 
 uint64_t compute_memory_reserve_bytes(const proto::NodeResources& resources) {
   constexpr uint64_t kMemoryReserveDivisor = 8;

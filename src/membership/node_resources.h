@@ -4,12 +4,10 @@
 #include <cstdint>
 #include <string>
 
+#include "common/files/disk_reserve.h"
 #include "proto/control.pb.h"
 
 namespace driftless {
-
-// Returns the free space that is kept for deletes, commands and restarts.
-uint64_t compute_disk_reserve_bytes(uint64_t disk_size_bytes);
 
 // Returns the free memory that is kept for requests and buffers.
 uint64_t compute_memory_reserve_bytes(const proto::NodeResources& resources);

@@ -1,9 +1,11 @@
 """The word index saves reading texts, is erased with them, and its loss or damage changes no answer."""
 
+import errno
 import shutil
 
 import pytest
 from support.database_files import flip_bit, get_database
+from support.disk_faults import DiskFaults
 from support.metrics import read_node_metric
 from support.phrases import count_text_reads, wait_for_word_index
 from support.waiting import wait_until
@@ -126,3 +128,16 @@ def test_erasure_removes_a_deleted_word_from_the_index(cluster):
     cluster.run_command("erase", "--wait")
     assert is_secret_indexed() is False
     wait_for_indexed_counts(cluster)
+
+
+def test_index_is_stored_on_a_disk_that_has_only_its_reserve(start_cluster):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1)
+    with DiskFaults(cluster, "node-0") as faults:
+        faults.set_rule("reserve", "database", errno.ENOSPC)
+        cluster.client.load_passages(
+            [{"id": f"p{index}", "text": f"Order {index}."} for index in range(1100)]
+        )
+        faults.wait_for_match()
+        wait_until(
+            lambda: list(get_database(cluster, "node-0").glob("words/0/*.words")), "a segment is stored"
+        )

@@ -66,6 +66,9 @@ int statvfs(const char* path, struct statvfs* file_system) {
   const int result = descriptor < 0 ? -1 : fstatvfs(descriptor, file_system);
   if (result == 0 && inject_fault("space", descriptor)) {
     file_system->f_bavail = 0;
+  } else if (result == 0 && inject_fault("reserve", descriptor)) {
+    file_system->f_blocks = (1 << 30) / file_system->f_frsize;
+    file_system->f_bavail = file_system->f_blocks / 16;
   }
   if (descriptor >= 0) {
     close(descriptor);

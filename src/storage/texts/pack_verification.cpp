@@ -1,5 +1,6 @@
 #include "storage/texts/pack_verification.h"
 
+#include "common/concurrency/pacer.h"
 #include "common/concurrency/parallel.h"
 #include "common/hash.h"
 #include "storage/shard/store_rows.h"
@@ -36,7 +37,7 @@ Status verify_opened_packs(const Tables& tables, ShardId shard, const PackList& 
   }
   std::vector<Status> statuses(unknown_packs.size());
   run_in_parallel(unknown_packs.size(), 1, [&](size_t index, size_t /*count*/) {
-    statuses[index] = verify_pack(tables, shard, *unknown_packs[index]);
+    statuses[index] = verify_pack(tables, shard, *unknown_packs[index], /*is_paced=*/true);
   });
   RowBatch batch(tables);
   for (size_t index = 0; index < unknown_packs.size(); ++index) {
@@ -46,7 +47,7 @@ Status verify_opened_packs(const Tables& tables, ShardId shard, const PackList& 
   return batch.get_changes().Count() == 0 ? Status() : batch.write();
 }
 
-Status verify_pack(const Tables& tables, ShardId shard, const TextPack& pack) {
+Status verify_pack(const Tables& tables, ShardId shard, const TextPack& pack, bool is_paced) {
   if (!pack.is_readable() || pack.is_verified()) {
     return {};
   }
@@ -68,6 +69,9 @@ Status verify_pack(const Tables& tables, ShardId shard, const TextPack& pack) {
   for (Version version = begin; version < begin + kPackVersionCount; version += kGroupVersionCount) {
     DRIFTLESS_RETURN_IF_ERROR(visit_rows(
         {tables, Table::kRecords, make_version_group_prefix(shard, version), snapshot.get()}, compare_row));
+    if (is_paced) {
+      pace_thread(WorkPriority::kUrgent);
+    }
   }
   if (!has_damage) {
     pack.mark_verified(modification_time_ns);

@@ -15,8 +15,9 @@ namespace driftless {
 [[nodiscard]] Status verify_opened_packs(const Tables& tables, ShardId shard, const PackList& packs);
 
 // Unless pack is verified, compares it with the live records. Each text that is missing or differs becomes a
-// damaged one, and without any the pack becomes verified. Thread-safe.
-[[nodiscard]] Status verify_pack(const Tables& tables, ShardId shard, const TextPack& pack);
+// damaged one, and without any the pack becomes verified. With is_paced, it calls pace_thread(). Thread-safe.
+[[nodiscard]] Status verify_pack(const Tables& tables, ShardId shard, const TextPack& pack,
+                                 bool is_paced = false);
 
 // Adds nothing unless pack is verified.
 void put_pack_stamp(ShardId shard, const TextPack& pack, RowBatch& batch);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/concurrency/pacer.h"
+#include "common/files/disk_reserve.h"
 #include "common/files/file.h"
 #include "common/metrics.h"
 #include "storage/tables/row_batch.h"
@@ -55,6 +56,16 @@ std::string encode_file_digests(const WordSegmentList& segments) {
     digests += segment->has_file() ? encode_content_digest(*segment) : "";
   }
   return digests;
+}
+
+// Writes stop only at the disk's reserve, and the index follows them, so it may take half of that.
+Status check_segment_fits(const Tables& tables, size_t size_bytes) {
+  std::error_code ignored;  // An error gives the maximum.
+  const std::filesystem::space_info disk = std::filesystem::space(tables.get_database().GetName(), ignored);
+  if (disk.available < size_bytes + compute_disk_reserve_bytes(disk.capacity) / 2) {
+    return make_error(ErrorCode::kIoError, "the disk has only {} free bytes", disk.available);
+  }
+  return {};
 }
 
 // Stops once builder is full. Omits each damaged text, which requests then try to read.
@@ -227,9 +238,7 @@ Result<WordStore::SegmentPointer> WordStore::build_segment(const ShardView& view
         if (passage_count < kMinFilePassageCount && bytes.size() < kMinFileBytes) {
           return WordSegment::open_bytes(std::move(bytes));
         }
-        if (const std::optional<uint64_t> free_bytes = tables_.find_scarce_free_bytes()) {
-          return make_error(ErrorCode::kIoError, "the disk has only {} free bytes", *free_bytes);
-        }
+        DRIFTLESS_RETURN_IF_ERROR(check_segment_fits(tables_, bytes.size()));
         const std::filesystem::path path = get_path(range.begin);
         std::error_code ignored;  // The write reports a missing directory.
         create_directories(path.parent_path(), ignored);
