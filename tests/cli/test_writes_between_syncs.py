@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+from email.message import EmailMessage
 
 import pytest
 from support.proxied_load import run_proxied_load
@@ -157,3 +158,48 @@ def test_limit_on_deletes_holds_for_each_source(workspace):
         (workspace.directory / path).unlink()
     result = workspace.load_files("large", "small", "--sync", check=False)
     assert "24 of the source's 25 documents" in result.stderr and ", 1 deleted" in result.stdout
+
+
+def run_delayed_sync(workspace, act_meanwhile):
+    """The sync lists its source, and then waits for act_meanwhile and for a whole other sync."""
+    paths = []
+
+    def before_request(_, path):
+        paths.append(path)
+        if paths[-2:-1] == ["/v1/files/list"] and paths[:-1].count("/v1/files/list") == 1:
+            act_meanwhile()
+            workspace.run_command(*SYNC_ARGUMENTS)
+
+    run_proxied_load(workspace, SYNC_ARGUMENTS, before_request)
+    workspace.run_command(*SYNC_ARGUMENTS)
+
+
+def test_delayed_sync_undoes_no_redaction_of_a_swapped_file(workspace, walled_secret):
+    workspace.write_file("room/deal.txt", "Lunch is at noon.")
+    workspace.write_file("room/lunch.txt", TEXT)
+    line = {"id": "room/deal.txt", "text": "[redacted]", "metadata": {"matter": "falcon"}}
+    run_delayed_sync(
+        workspace, lambda: workspace.admin.send_request("POST", "/v1/documents", line).expect_json()
+    )
+    assert workspace.list_documents() == {
+        "room/deal.txt": {"matter": None},
+        "room/lunch.txt": {"matter": "falcon"},
+    }
+    assert count_visible_passages(workspace, workspace.admin_secret) == 0
+
+
+def test_delayed_sync_deletes_no_attachment_of_a_renumbered_mail(workspace, walled_secret):
+    for number, name, text in ((2, "x.txt", "Globex sells a mill."), (3, "y.txt", "Jane settles.")):
+        mail = EmailMessage()
+        mail.set_content(f"Mail {number}")
+        mail.add_attachment(text, filename=name)
+        workspace.write_file(f"room/{number}.eml", mail.as_string())
+    workspace.run_command(*SYNC_ARGUMENTS)
+    for name in ("2.eml", "2.eml/x.txt", "3.eml/y.txt"):
+        workspace.run_command("update", f"--filter=document=room/{name}", "--set=matter=falcon", "--confirm")
+    for number in (2, 3):
+        shutil.move(
+            workspace.directory / f"room/{number}.eml", workspace.directory / f"room/{number - 1}.eml"
+        )
+    run_delayed_sync(workspace, lambda: None)
+    assert workspace.list_documents()["room/2.eml/y.txt"] == {"matter": "falcon"}

@@ -598,6 +598,13 @@ class LoadPlanner {
            });
   }
 
+  uint32_t get_initial_generation(const FileWrite& write) const {
+    if (write.replaced != nullptr) {
+      return write.replaced->get_first_document().record.generation;
+    }
+    return write.predecessors.empty() ? 0 : rules_.move_generation;
+  }
+
   // Returns the first one with which no document is linked to the new one.
   uint32_t choose_generation(const std::string& id, const SourceFile& file, uint32_t generation) const {
     while (!list_copies(compute_file_key(id, file.bytes_digest, generation)).empty()) {
@@ -649,7 +656,7 @@ class LoadPlanner {
       }
     }
     // The new generation of a file that has returned also outdates a delete that another run has planned.
-    write.generation = write.replaced == nullptr ? 0 : write.replaced->get_first_document().record.generation;
+    write.generation = get_initial_generation(write);
     if (!state.has_stayed || std::ranges::any_of(state.origins, [&](const StoredState* origin) {
           return !was_copied_from(*write.replaced, *origin->stored);
         })) {
@@ -689,13 +696,13 @@ class LoadPlanner {
     if (found != states_.end()) {
       found->second.must_stay = true;
     }
-    add_write({.file = state.file,
-               .id = id,
-               .is_temporary = true,
-               .replaced = found == states_.end() ? nullptr : found->second.stored,
-               .predecessors = std::move(state.predecessors),
-               .generation = choose_generation(id, *state.file, 0)},
-              /*has_new_bytes=*/false);
+    FileWrite write{.file = state.file,
+                    .id = id,
+                    .is_temporary = true,
+                    .replaced = found == states_.end() ? nullptr : found->second.stored,
+                    .predecessors = std::move(state.predecessors)};
+    write.generation = choose_generation(id, *state.file, get_initial_generation(write));
+    add_write(std::move(write), /*has_new_bytes=*/false);
   }
 
   void plan_deletes() {

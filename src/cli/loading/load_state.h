@@ -95,6 +95,9 @@ struct LoadRules {
   bool may_remove_walls = false;
   bool confirms_deletes = false;
   uint32_t reader_version = 1;
+  // Random. A delayed run may write an outdated copy under an ID that another run has used and left. The
+  // links to that run's document must not match it.
+  uint32_t move_generation = 0;
   WallFields wall_fields{std::in_place};
 
   bool keeps_walls() const { return !may_remove_walls && (!wall_fields || !wall_fields->empty()); }

@@ -343,15 +343,39 @@ Status DocumentFileLoader::apply_deletes(const InputLister& list_inputs) {
   const std::set<std::string> returned_ids =
       find_returned_files(round_.survey, plan, *current_inputs, file_reader_);
   round_.outdated_delete_count += returned_ids.size();
-  const Result<uint64_t> deleted_count =
-      delete_documents(client_, sender_.get_headers(), options_.concurrency, list_documents(returned_ids),
-                       [&](std::string_view id, std::string_view message) {
-                         report_.print_message(fmt::format("{}: {}", id, message));
-                         ++(message.starts_with(kMetadataHashField) ? round_.outdated_delete_count
-                                                                    : round_.rejected_delete_count);
-                       });
-  DRIFTLESS_RETURN_IF_ERROR(deleted_count);
-  deleted_count_ += *deleted_count;
+  // An attachment of other bytes than its e-mail may belong to one that has taken the ID since the listing.
+  // The e-mail's delete is then refused.
+  std::map<const ListedDocument*, std::string> mail_ids;
+  for (const FileDelete& step : plan.deletes) {
+    const ListedDocument& first = step.stored->get_first_document();
+    for (const auto& [suffix, document] : step.stored->documents) {
+      if (document.record.bytes_digest != first.record.bytes_digest) {
+        mail_ids[&document] = first.id;
+      }
+    }
+  }
+  std::set<std::string, std::less<>> rejected_ids;
+  for (const bool is_second_pass : {false, true}) {
+    std::vector<const ListedDocument*> documents = list_documents(returned_ids);
+    std::erase_if(documents, [&](const ListedDocument* document) {
+      const auto mail_id = mail_ids.find(document);
+      return mail_id == mail_ids.end() ? is_second_pass
+                                       : !is_second_pass || rejected_ids.contains(mail_id->second);
+    });
+    if (documents.empty()) {
+      continue;
+    }
+    const Result<uint64_t> deleted_count =
+        delete_documents(client_, sender_.get_headers(), options_.concurrency, documents,
+                         [&](std::string_view id, std::string_view message) {
+                           report_.print_message(fmt::format("{}: {}", id, message));
+                           rejected_ids.emplace(id);
+                           ++(message.starts_with(kMetadataHashField) ? round_.outdated_delete_count
+                                                                      : round_.rejected_delete_count);
+                         });
+    DRIFTLESS_RETURN_IF_ERROR(deleted_count);
+    deleted_count_ += *deleted_count;
+  }
   return {};
 }
 

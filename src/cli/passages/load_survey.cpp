@@ -9,6 +9,7 @@
 #include "access/declared_fields.h"
 #include "cli/passages/document_ids.h"
 #include "common/concurrency/parallel.h"
+#include "common/random_id.h"
 #include "schema/document_source.h"
 
 namespace driftless {
@@ -19,6 +20,7 @@ namespace fs = std::filesystem;
 constexpr size_t kFilesPerSurveyTask = 8;
 constexpr size_t kFilesPerLookup = 500;
 constexpr size_t kMaxConcurrentLookupCount = 4;
+constexpr uint32_t kMoveGenerationCount = 100'000'000;
 
 std::vector<FileNames> list_input_names(const InputFiles& inputs) {
   std::vector<FileNames> all_names(inputs.files.size() + inputs.skipped_files.size());
@@ -373,11 +375,13 @@ BySuffix<std::string> SourceFileReader::compute_attachment_digests(const SourceF
 Result<LoadSurvey> survey_load(GatewayClient& client, const HttpHeaders& headers,
                                const FileLoadOptions& options, const InputFiles& inputs,
                                const std::set<std::string>& extra_ids, SourceFileReader& reader) {
-  LoadSurvey survey{.names = list_input_names(inputs),
-                    .rules = {.is_sync = options.is_sync,
-                              .may_remove_walls = options.may_remove_walls,
-                              .confirms_deletes = options.confirms_deletes,
-                              .reader_version = kReaderVersion}};
+  LoadSurvey survey{
+      .names = list_input_names(inputs),
+      .rules = {.is_sync = options.is_sync,
+                .may_remove_walls = options.may_remove_walls,
+                .confirms_deletes = options.confirms_deletes,
+                .reader_version = kReaderVersion,
+                .move_generation = static_cast<uint32_t>(generate_random_id() % kMoveGenerationCount)}};
   StoredFileReader stored(client, headers, options.may_remove_walls);
   DRIFTLESS_RETURN_IF_ERROR(list_sources(stored, survey.names, options));
   // The files are read after the listing, so that no listed document is newer than the bytes of its file.

@@ -56,11 +56,15 @@ SimulatedFile parse_text(const std::string& text) {
   return {std::stoi(text), std::stoi(text.substr(text.find(' ')))};
 }
 
+uint32_t next_move_generation = 0;
+
 // The rounds of one sync, in the order of DocumentFileLoader. Each step is one request.
 class SimulatedSync {
  public:
   SimulatedSync(SimulatedStore& store, const SimulatedFiles& files, uint32_t reader_version)
-      : store_(store), files_(files), rules_{true, false, true, reader_version, store.get_wall_fields()} {
+      : store_(store),
+        files_(files),
+        rules_{true, false, true, reader_version, next_move_generation += 100, store.get_wall_fields()} {
     steps_.emplace_back([this] { plan_round(); });
   }
 
