@@ -207,6 +207,7 @@ Result<ReplicaDataPointer> WriteService::admit_write(const proto::WriteRequest& 
   ShardStore& store = *(*driver)->get_data()->store;
   DRIFTLESS_RETURN_IF_ERROR(
       check_no_document_waits(store.get_change_cache(), *store.share_state(), request.batch()));
+  DRIFTLESS_RETURN_IF_ERROR(reservations_.check_write(request.batch(), Clock::now()));
   const size_t shard_bytes = shards_.at(shard).pending_bytes;
   if (shard_bytes >= kMaxShardPendingBytes || (shard_bytes > 0 && pending_bytes_ >= kMaxPendingBytes)) {
     return make_error(ErrorCode::kOverloaded,
@@ -244,7 +245,9 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
   auto on_applied = [this, shard, ticket_number, size_bytes, is_small, start,
                      is_filter_change = request.batch().has_filter_change(),
                      mutation_count = list_batch_passages(request.batch()).size(),
+                     claim = reservations_.reserve_documents(request, start),
                      respond = std::move(respond)](const WriteOutcome& outcome) mutable {
+    reservations_.finish_write(claim, outcome ? outcome->versions : std::span<const Version>(), Clock::now());
     pending_bytes_ -= size_bytes;
     shards_.at(shard).pending_bytes -= size_bytes;
     if (!is_small) {

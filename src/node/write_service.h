@@ -4,6 +4,7 @@
 #include "common/random_id.h"
 #include "node/bulk_admission.h"
 #include "node/changes/change_runner.h"
+#include "node/document_reservations.h"
 #include "node/write_window.h"
 #include "replica/io/write_batcher.h"
 #include "replica/replica_host.h"
@@ -49,6 +50,7 @@ class WriteService {
   ChangeRunner& change_runner_;
   size_t pending_bytes_ = 0;  // Of the requests that have no reply yet.
   std::map<ShardId, ShardWrites> shards_;
+  DocumentReservations reservations_;
   WriteWindow window_;
   bool has_window_timer_ = false;
   BulkAdmission bulk_admission_{Pacer::get_instance()};

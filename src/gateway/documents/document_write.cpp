@@ -23,6 +23,12 @@ namespace {
 constexpr std::chrono::milliseconds kTaskTimeSlice{20};
 // Writers that conflict wait for a random part of this time, so that they do not conflict again.
 constexpr std::chrono::microseconds kMaxConflictDelay{4000};
+// A group that has made no progress for this long reserves its documents. The first such round still has the
+// state from before its reservation.
+constexpr std::chrono::milliseconds kReservationDelay{250};
+constexpr size_t kMinReservingRoundCount = 2;
+// The other writes of those documents must not time out meanwhile.
+constexpr Duration kMaxReservation = Duration(kWriteTimeout) / 2;
 // A write does not need the schema's shard. Without its reply, the lines of one document take a round each.
 constexpr std::chrono::milliseconds kSchemaReadTimeout{500};
 
@@ -55,19 +61,29 @@ class DocumentWrite {
   Task<Status> write_group(const DocumentGroup& group) {
     DocumentRounds rounds(rules_, list_group_lines(group));
     const std::vector<FinishedLine>& finished = rounds.get_finished_lines();
-    TimePoint deadline;
+    TimePoint progress_time;
+    TimePoint round_start_time;
+    size_t slow_round_count = 0;
     for (size_t previous_count = SIZE_MAX; !rounds.is_finished();) {
       const bool is_first_round = previous_count == SIZE_MAX;
+      const TimePoint now = Clock::now();
+      const Duration round_duration = now - std::exchange(round_start_time, now);
       if (std::exchange(previous_count, finished.size()) != finished.size()) {
-        deadline = Clock::now() + kWriteTimeout;
-      } else if (Clock::now() < deadline) {
+        progress_time = now;
+        slow_round_count = 0;
+      } else if (now < progress_time + kWriteTimeout || slow_round_count < kMinReservingRoundCount) {
+        slow_round_count += now >= progress_time + kReservationDelay ? 1 : 0;
         co_await sleep_for(kMaxConflictDelay * static_cast<uint8_t>(generate_random_bytes(1).front()) / 256);
       } else {
         co_return make_error(ErrorCode::kUnavailable,
                              "other requests kept changing a document's metadata for {} s",
                              kWriteTimeout.count());
       }
-      if (const Status status = co_await run_round(rounds, group.request_id, is_first_round); !status) {
+      const Duration reservation = slow_round_count != 0 && has_cluster_version(ClusterVersion::kRelease040)
+                                       ? std::min(2 * round_duration + kReservationDelay, kMaxReservation)
+                                       : Duration::zero();
+      if (const Status status = co_await run_round(rounds, group.request_id, is_first_round, reservation);
+          !status) {
         co_return status;
       }
     }
@@ -81,7 +97,8 @@ class DocumentWrite {
     co_return Status();
   }
 
-  Task<Status> run_round(DocumentRounds& rounds, const std::string& request_id, bool is_first_round) {
+  Task<Status> run_round(DocumentRounds& rounds, const std::string& request_id, bool is_first_round,
+                         Duration reservation) {
     std::vector<std::string> ids;
     const auto parse_line = [&] { return rounds.parse_next_line(); };
     bool needs_schema = false;
@@ -124,7 +141,8 @@ class DocumentWrite {
       co_return status ? read_status : status;
     }
     has_sent_batch_ = true;
-    const ClientConnection connection = make_client_connection(request_);
+    ClientConnection connection = make_client_connection(request_);
+    connection.reservation_duration = std::chrono::ceil<std::chrono::milliseconds>(reservation);
     status = co_await await_callback<Status>([&](Callback<void(Status)> on_done) {
       write_bulk(context_, std::move(plan), connection,
                  [&, on_done = std::move(on_done)](const BulkResult& result) mutable {

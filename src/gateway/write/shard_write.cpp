@@ -151,6 +151,7 @@ class ShardWrite {
         overload_policy_(overload_policy),
         leading_key_(std::move(leading_key)) {
     *request_.mutable_batch() = std::move(batch);
+    request_.set_reservation_ms(client_connection_.reservation_duration.count());
   }
 
   Task<Result<proto::WriteResponse>> commit_batch() {

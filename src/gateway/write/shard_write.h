@@ -20,6 +20,7 @@ struct ClientConnection {
   std::shared_ptr<WallGuard> wall_guard;
   // Gets the IDs of each batch before the batch is sent. Null without access control.
   std::shared_ptr<const AuditRecord> audit;
+  std::chrono::milliseconds reservation_duration{};  // See proto::WriteRequest::reservation_ms.
 };
 
 ClientConnection make_client_connection(const ApiRequest& request);
