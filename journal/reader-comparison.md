@@ -25,7 +25,7 @@ cluster's. A model read samples of the differences in each file, because the ref
 | 123 HTML bodies | Chromium's `innerText` | 123 | 10,403 | 0 | 37, then 0 | 509 | 1 |
 | 207 PDFs | `pdftotext` in its default order | 152 | 58,217 | 28 | 198, then 193 | 5,734 | 107, then 105 |
 | 1,058 PDFs of pdf.js | The same | 440, then 442 | 40,427 | 27, then 28 | 287, then 279 | 4,581 | 94, then 92 |
-| 436 Word files as LibreOffice prints them | pandoc, on the Word file | 362 | 45,744 | 29 | 106 | 4,979 | 56, then 54 |
+| 436 Word files as LibreOffice prints them | pandoc, on the Word file | 362 | 45,744 | 29 | 106 | 4,979 | 56, then 49 |
 | 4 more, in Arabic and Persian | The same | 4 | 15,287 | 1,121, then 93 | 1,204, then 1,177 | 2,155 | 1,902, then 1,461 |
 
 The files that were not compared were refused by name, or have no reference. Most refused PDFs are tiny tests of drawing, without text outside the stamp zone.
@@ -39,6 +39,7 @@ The files that were not compared were refused by name, or have no reference. Mos
 | A `<span>` that a style sheet shows as a block: `200Agents` | 7 of 123 | Selectors of names, classes and IDs are matched. |
 | Arabic lam and alef in reverse order | All 4 | [Bug 1050](bug-1050-arabic-ligature.md) |
 | `hy per` at a change of font, and `messagepersists` in a recognized scan | 3 and 2 | Two lowercase parts join if their gap is below 0.035 of the height, in any font. |
+| Two spaces in a justified line were taken for the gap between cells, which cut the sentence. | 6 | Twice the line's own space, before a letter, is no such gap unless a neighboring row has it too. |
 | A sentence cut before `« Annuler »`, or in Chinese after a line with digits | 2 and 1 | The opening mark counts with its word, and a Chinese line that reaches the edge continues. |
 | A form without the font ZapfDingbats was refused as damaged. | 2 | That message of Poppler is ignored. |
 | A PDF's attached files were not mentioned. | | A warning, as for the other attachments of an e-mail |
@@ -50,13 +51,17 @@ Storing both alternatives whole would double every e-mail, and preferring HTML w
 - Absent Word text is hidden, deleted or computed anew by LibreOffice. Over 1,200 of the differences from its print are `pdftotext`'s own Arabic.
 - In the e-mails, 663 of the 664 are header lines that Python takes for the body, or parts that a warning names.
 - The missed sentences of text files are in one Welsh corpus, at its passages' ends. In the sampled PDFs, most are headings or footnote marks that `pdftotext` joins to a
-  sentence. Text at an angle and overlaid text still break.
+  sentence. Text at an angle and overlaid text still break. So did a sentence below the affiliations of a paper, which were taken for footnotes, and justified lines of two or three words.
 - Arabic from LibreOffice is poor: bug 1050 remains, and many words are split.
 
 ## What failed
 
 Joining all touching words of one size fused `Hello World` around a space without width. Separating all words from a gap of 0.02 split small capitals. So the rule
 holds only between lowercase letters. A stricter limit for overlaps split the words of a font with wrong widths.
+
+## Check on other layouts
+
+`bench/ingest/print_layouts.py --seed 11` printed 20 PDFs with columns and tables, on which no rule was developed. The fixes changed none of their counts of words and sentences.
 
 ## Cost
 

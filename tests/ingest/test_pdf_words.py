@@ -176,6 +176,16 @@ def test_words_touch_only_if_they_are_parts_of_one(load_pages):
     )
 
 
+def test_two_spaces_in_a_justified_line_start_no_cell(load_pages):
+    line = b"The tenant shall vacate the premises with  Notice from the landlord given".hex()
+    page = [
+        f"BT/F 12 Tf 2.5 Tw 72 700 Td<{line}>Tj 0 Tw ET\n",
+        (72, 686, "in writing."),
+        *make_body("timber"),
+    ]
+    assert load_pages([page]).has_phrase("premises with notice from the landlord given in writing")
+
+
 def test_quotation_that_wraps_at_its_opening_mark_stays_in_its_passage(load_pages):
     lines = [
         *["Le locataire peut mettre fin au bail dans les conditions et les formes qui suivent, et"] * 3,

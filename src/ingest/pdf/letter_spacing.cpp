@@ -141,7 +141,10 @@ LineReadings find_word_joins(std::span<const WordBox> words, float height) {
   const LetterGap letter_gap = measure_letter_gap(words, height);
   const WordJoins joins = join_words(words, letter_gap.max_gap);
   if (letter_gap.is_expanded) {
-    return {joins, join_words(words, kMaxLetterGap * height)};
+    // Spaces between characters without case, such as Chinese ones, give no other words.
+    const bool has_case = std::ranges::any_of(
+        words, [](const WordBox& word) { return get_letter_case(word) != UTF8PROC_CATEGORY_CN; });
+    return {joins, has_case ? join_words(words, kMaxLetterGap * height) : WordJoins()};
   }
   LineReadings readings{joins, joins};
   for (size_t begin = 0; begin < words.size();) {

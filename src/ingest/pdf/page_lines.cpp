@@ -26,6 +26,7 @@ constexpr float kMaxSuperscriptHeight = 0.9F;
 struct Row {
   std::span<const WordBox> words;
   PageBox box;  // As in PdfLine.
+  float space_width = 0;
 };
 
 // Returns the top and bottom of the word with the median height, counting bytes.
@@ -139,7 +140,8 @@ std::vector<Row> group_rows(std::span<WordBox> words, bool is_mirrored) {
     });
     const std::span row_words(begin, std::unique(begin, end, is_overprinted));
     reorder_opposite_runs(row_words, is_mirrored);
-    rows.push_back({row_words, measure_words(row_words)});
+    const PageBox box = measure_words(row_words);
+    rows.push_back({row_words, box, measure_space_width(row_words, kMaxLetterGap * box.get_height())});
     begin = end;
   }
   return rows;
@@ -206,19 +208,35 @@ bool has_wrapped_sentence(const Row& row, const Row& next) {
          row.box.right + row.box.get_height() + word.box.get_width() > next.box.right;
 }
 
+// Whether the spaces of row are stretched, and still narrower than its height.
+bool is_stretched_prose(const Row& row) {
+  constexpr size_t kMinWordCount = 5;
+  constexpr float kMinStretchedSpace = 0.25F;
+  const float space = row.space_width / row.box.get_height();
+  return row.words.size() >= kMinWordCount && space > kMinStretchedSpace && space < 1;
+}
+
+bool is_double_space(const Row& row, size_t word_index) {
+  const WordBox& word = row.words[word_index];
+  const float gap = word.box.left - row.words[word_index - 1].box.right;
+  std::string_view text = word.text;
+  return is_stretched_prose(row) && std::abs(gap - 2 * row.space_width) < row.space_width / 8 &&
+         utf8proc_category(consume_code_point(text)) <= UTF8PROC_CATEGORY_LL;
+}
+
 // A wide gap also occurs in justified text, after a label, and as a blank in a form. Unlike those, the gap
 // between two cells or columns continues in the row above or below.
-bool starts_cell(std::span<const Row> rows, size_t row_index, size_t word_index, size_t cell_begin,
-                 float space_width) {
+bool starts_cell(std::span<const Row> rows, size_t row_index, size_t word_index, size_t cell_begin) {
   const Row& row = rows[row_index];
   const float left = row.words[word_index - 1].box.right;
   const float right = row.words[word_index].box.left;
   const float height = row.box.get_height();
-  if (right - left < std::max(kMinCellGap * height, 1.5F * space_width) ||
+  if (right - left < std::max(kMinCellGap * height, 1.5F * std::min(row.space_width, 2 * height)) ||
       (right - left < 8 * height && is_label(row.words.subspan(cell_begin, word_index - cell_begin))) ||
       is_justified_gap(rows, row_index, word_index)) {
     return false;
   }
+  const bool has_two_spaces = is_double_space(row, word_index);
   bool is_aligned = false;
   bool is_crossed = false;
   bool has_open_neighbor = false;
@@ -227,7 +245,10 @@ bool starts_cell(std::span<const Row> rows, size_t row_index, size_t word_index,
       continue;
     }
     const GapRelation relation = relate_to_gap(rows[index], left, right);
-    is_aligned |= relation == GapRelation::kAligns;
+    // Any space of a loosely justified row may align by chance.
+    const bool is_loose =
+        is_stretched_prose(rows[index]) && rows[index].space_width > 0.8F * kMinCellGap * height;
+    is_aligned |= relation == GapRelation::kAligns && !(has_two_spaces && is_loose);
     const bool is_near = std::abs(rows[index].box.top - row.box.top) < 3 * height;
     if (is_near && relation == GapRelation::kCrosses &&
         has_wrapped_sentence(rows[std::min(index, row_index)], rows[std::max(index, row_index)])) {
@@ -236,8 +257,11 @@ bool starts_cell(std::span<const Row> rows, size_t row_index, size_t word_index,
     is_crossed |= is_near && relation == GapRelation::kCrosses;
     has_open_neighbor |= is_near && relation == GapRelation::kNone;
   }
-  return is_aligned || (right - left >= kMinIsolatedCellGap * height ? !is_crossed || has_open_neighbor
-                                                                     : !is_crossed && has_open_neighbor);
+  if (is_aligned || has_two_spaces) {
+    return is_aligned;
+  }
+  return (right - left >= kMinIsolatedCellGap * height ? !is_crossed || has_open_neighbor
+                                                       : !is_crossed && has_open_neighbor);
 }
 
 // The first word of « Annuler » or § 5 does not end at its no-break space.
@@ -324,10 +348,8 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
   const std::vector<Row> rows = group_rows(words.words, is_mirrored);
   for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
     const Row& row = rows[row_index];
-    const float space_width = measure_space_width(row.words, kMaxLetterGap * row.box.get_height());
     for (size_t begin = 0, end = 1; begin < row.words.size(); ++end) {
-      if (end == row.words.size() ||
-          starts_cell(rows, row_index, end, begin, std::min(space_width, 2 * row.box.get_height()))) {
+      if (end == row.words.size() || starts_cell(rows, row_index, end, begin)) {
         add_line(row.words.subspan(begin, end - begin), page_number, is_mirrored, page);
         begin = end;
       }
