@@ -12,14 +12,18 @@ constexpr Duration kMinRunDuration = std::chrono::milliseconds(1);
 // With a notification, a scan thread would have to take a lock that a preempted thread may hold.
 constexpr Duration kYieldPollInterval = std::chrono::microseconds(300);
 
-std::atomic<bool> are_scan_threads_saturated = false;
+std::atomic<bool> has_saturated_scan_threads = false;
 thread_local TimePoint yield_deadline;
 thread_local TimePoint next_yield_time;
 
 }  // namespace
 
 void set_scan_threads_saturated(bool is_saturated) {
-  are_scan_threads_saturated.store(is_saturated, std::memory_order_relaxed);
+  has_saturated_scan_threads.store(is_saturated, std::memory_order_relaxed);
+}
+
+bool are_scan_threads_saturated() {
+  return has_saturated_scan_threads.load(std::memory_order_relaxed);
 }
 
 void set_yield_deadline(TimePoint deadline) {
@@ -27,15 +31,14 @@ void set_yield_deadline(TimePoint deadline) {
 }
 
 bool yield_to_searches(TimePoint now) {
-  if (now < next_yield_time || now >= yield_deadline ||
-      !are_scan_threads_saturated.load(std::memory_order_relaxed)) {
+  if (now < next_yield_time || now >= yield_deadline || !are_scan_threads_saturated()) {
     return false;
   }
   const TimePoint end_time = std::min(now + kMaxYieldDuration, yield_deadline);
   do {
     std::this_thread::sleep_for(kYieldPollInterval);
     now = Clock::now();
-  } while (now < end_time && are_scan_threads_saturated.load(std::memory_order_relaxed));
+  } while (now < end_time && are_scan_threads_saturated());
   if (now >= end_time) {
     next_yield_time = now + kMinRunDuration;
   }

@@ -10,6 +10,7 @@ namespace driftless {
 
 // Tells yield_to_searches() whether every scan thread of this process has work. Thread-safe.
 void set_scan_threads_saturated(bool is_saturated);
+bool are_scan_threads_saturated();
 
 // yield_to_searches() pauses the calling thread only before this time, which is initially in the past.
 void set_yield_deadline(TimePoint deadline);

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "common/concurrency/search_precedence.h"
 #include "common/metrics.h"
 #include "index/scan/filter_parser.h"
 #include "replication/split_state.h"
@@ -55,9 +56,10 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
     // Testing a candidate parses the filter once more.
     const bool has_long_filter =
         std::ranges::any_of(context_->queries, FilterParser::has_long_unparsed_filter);
-    FootprintCollector collector(
-        environment_.footprints, scope_.space,
-        has_long_filter ? 0 : FootprintCollector::compute_candidate_limit(scope_.query_count));
+    FootprintCollector collector(environment_.footprints, scope_.space,
+                                 has_long_filter ? 0
+                                                 : FootprintCollector::compute_candidate_limit(
+                                                       scope_.query_count, are_scan_threads_saturated()));
     const PauseId pause = environment_.host.find_unconfirmed_pause();
     FenceReason reason = FenceReason::kNone;
     for (size_t index = 0; index < shards_.size(); ++index) {

@@ -16,10 +16,10 @@ size_t estimate_parsed_bytes(std::string_view payload) {
 
 }  // namespace
 
-size_t FootprintCollector::compute_candidate_limit(size_t query_count) {
+size_t FootprintCollector::compute_candidate_limit(size_t query_count, bool is_saturated) {
   // The test of a pair takes about 0.5 µs. The added query stands for the parsing and the embedding.
   constexpr size_t kMaxPairCount = 512;
-  return kMaxPairCount / (query_count + 1);
+  return kMaxPairCount / ((is_saturated ? query_count : 1) + 1);
 }
 
 FenceReason FootprintCollector::add_entries(std::span<const LogEntryPointer> entries) {

@@ -15,7 +15,8 @@ using FootprintCache = absl::flat_hash_map<LogEntryPointer, FootprintPointer>;
 class FootprintCollector {
  public:
   // Returns the number of candidates whose tests against query_count queries cost about as much as a fence.
-  static size_t compute_candidate_limit(size_t query_count);
+  // A fence saves processor time and adds a round trip, so only a saturated node takes it early.
+  static size_t compute_candidate_limit(size_t query_count, bool is_saturated);
 
   FootprintCollector(FootprintCache& cache, SpaceId scanned_space, size_t max_candidate_count)
       : cache_(cache), scanned_space_(scanned_space), free_candidate_count_(max_candidate_count) {}

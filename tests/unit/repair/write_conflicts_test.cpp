@@ -303,10 +303,11 @@ TEST(FootprintCollector, fences_for_a_digest_update_only_in_the_updated_space) {
 }
 
 TEST(FootprintCollector, permits_fewer_candidates_for_more_queries) {
-  EXPECT_EQ(FootprintCollector::compute_candidate_limit(1), 256);
+  EXPECT_EQ(FootprintCollector::compute_candidate_limit(1, true), 256);
   // The 50 passages of a contract, beside the usual batch of a wide cluster.
-  EXPECT_GE(FootprintCollector::compute_candidate_limit(8), 50);
-  EXPECT_LT(FootprintCollector::compute_candidate_limit(64), 10);
+  EXPECT_GE(FootprintCollector::compute_candidate_limit(8, true), 50);
+  EXPECT_LT(FootprintCollector::compute_candidate_limit(64, true), 10);
+  EXPECT_EQ(FootprintCollector::compute_candidate_limit(64, false), 256);
 }
 
 TEST(FootprintCollector, adds_all_entries_of_a_shard_or_none) {
