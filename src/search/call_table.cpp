@@ -192,7 +192,8 @@ void CallTable::receive_replies(TimePoint now, CallId call_id, ScanReplies messa
   }
   for (QueryReply& reply : message.replies) {
     if (Round* round = call.queries.at(reply.query_index).round) {
-      round->max_node_time = std::max(round->max_node_time, message.elapsed);
+      round->max_node_time =
+          std::max(round->max_node_time, RetryPolicy::limit_node_time(*round, call.sets, message.elapsed));
       receive_reply(now, call, std::move(reply));
     }
   }

@@ -16,9 +16,9 @@ constexpr double kUrgentBudgetFactor = 4;
 constexpr double kStragglerRatio = 1.5;
 // A search waits for a returning shard for at least this share of the latency objective.
 constexpr double kMinReturnWaitShare = 0.7;
-// A search that expects no exclusion waits this many times the peak latency of the other nodes.
+// A search that expects no exclusion waits this many times the peak latency of the other nodes, but at most
+// one objective longer than for most shards. Admission control would take more for a queue.
 constexpr int kReturnPeakFactor = 3;
-constexpr int kMaxReturnWaitFactor = 6;  // Of the objective.
 
 // Returns tokens. A request costs a message and a pass, however few shards of a group it names.
 double compute_request_cost(const Round& round, std::span<const ShardSetId> sets) {
@@ -26,6 +26,20 @@ double compute_request_cost(const Round& round, std::span<const ShardSetId> sets
   const size_t shard_count =
       std::max(routes.count_shards(sets), routes.get_shards(routes.get_group(sets.front())).size());
   return std::min(1.0, round.compute_work_share(shard_count));
+}
+
+// One epoch can admit a replica and evict another. The refusals of both would then look like a lost majority.
+void expire_unverified_refusals(TimePoint now, Duration lifetime, ShardSearchState& state) {
+  if (state.unverified_refusals == 0) {
+    return;
+  }
+  if (state.refusal_expiry_time == TimePoint()) {
+    state.refusal_expiry_time = now + lifetime;
+  } else if (now >= state.refusal_expiry_time) {
+    state.final_refusals &= ~state.unverified_refusals;
+    state.transient_refusals |= std::exchange(state.unverified_refusals, 0);
+    state.refusal_expiry_time = {};
+  }
 }
 
 Status make_overload_error(const Round& round, ShardSetId set) {
@@ -128,6 +142,9 @@ std::vector<ShardCandidates> RetryPolicy::select_requests(TimePoint now, Round& 
       round.coverage.close_set(set);
       continue;
     }
+    if (!route.expected_exclusion) {
+      expire_unverified_refusals(now, objective_.get_stall_timeout(), state);
+    }
     const bool is_overloaded = state.reason == proto::EXCLUSION_OVERLOADED;
     // A replica that was only delayed is a better candidate than one that is down.
     const ReplicaMask skipped_replicas =
@@ -195,6 +212,14 @@ bool RetryPolicy::should_stop_waiting(TimePoint now, Round& round, ShardSetId se
          lacks_healthy_majority(now, round, set);
 }
 
+Duration RetryPolicy::limit_node_time(const Round& round, std::span<const ShardSetId> sets,
+                                      Duration node_time) {
+  const auto is_returning = [&](ShardSetId set) { return round.get_routes().get_route(set).is_returning; };
+  return round.median_latency && node_time > *round.median_latency && std::ranges::any_of(sets, is_returning)
+             ? *round.median_latency
+             : node_time;
+}
+
 bool RetryPolicy::is_returning_shard_late(TimePoint now, const Round& round, ShardSetId set) {
   if (!round.median_latency) {
     return false;
@@ -209,7 +234,7 @@ bool RetryPolicy::is_returning_shard_late(TimePoint now, const Round& round, Sha
   const ShardRoute& route = routes.get_route(set);
   const uint32_t replica_node = route.replica_nodes[std::countr_zero(route.verified_replicas)];
   if (routes.searchable_shard_count < routes.all_shards->size() ||
-      age >= kMaxReturnWaitFactor * objective_.latency ||
+      age >= *round.median_latency + objective_.latency ||
       chooser_.get_load(routes, replica_node).get_mean_latency() >= objective_.latency) {
     return true;
   }

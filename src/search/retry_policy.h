@@ -33,6 +33,9 @@ class RetryPolicy {
   std::vector<ShardCandidates> select_requests(TimePoint now, Round& round);
   // Lists the shards that no reply has served in round.exclusions, or fails the round if one may be healthy.
   void exclude_unserved_shards(TimePoint now, Round& round);
+  // Returns node_time without the wait for a returning shard. That wait is the search's choice, so it must
+  // not make admission control refuse others.
+  static Duration limit_node_time(const Round& round, std::span<const ShardSetId> sets, Duration node_time);
 
  private:
   bool is_straggler(TimePoint now, const Round& round, const OpenRequest& request) const;

@@ -31,7 +31,7 @@ struct Round {
   // The round stays open after its last reply, because a raised floor would need some shards again.
   bool awaits_floors = false;
 
-  Duration max_node_time{};                   // The longest ScanReplies::elapsed.
+  Duration max_node_time{};                   // The longest result of RetryPolicy::limit_node_time.
   std::optional<Duration> median_latency;     // Until half of the shards had answered.
   std::optional<HitPosition> late_threshold;  // For the requests that were open after that.
   TimePoint backoff_end_time;

@@ -161,6 +161,7 @@ void ShardCoverage::record_refusal(uint32_t node, ShardSetId set, proto::Exclusi
     state.transient_refusals |= replicas;  // A node that cannot fence usually can after a failover.
   } else if (reason != proto::EXCLUSION_OVERLOADED) {
     state.final_refusals |= replicas;
+    state.unverified_refusals |= reason == proto::EXCLUSION_UNVERIFIED ? replicas : 0;
   }
 }
 

@@ -14,6 +14,9 @@ struct ShardSearchState {
   ReplicaMask final_refusals = 0;      // For the replica's state, or by a failed connection.
   ReplicaMask transient_refusals = 0;  // Such a replica is asked again after a backoff.
   ReplicaMask unhealthy_replicas = 0;  // Those whose last refusal was not caused by load.
+  // The final refusals that a new epoch can end, and when those replicas are asked again, once that is set.
+  ReplicaMask unverified_refusals = 0;
+  TimePoint refusal_expiry_time;
   proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
   std::optional<uint32_t> list_index;  // Of the hit list that serves it.
   uint16_t request_count = 0;          // Of the open ones.

@@ -595,6 +595,7 @@ TEST_F(CoordinatorTest, a_returning_shard_is_part_of_the_first_requests) {
 TEST_F(CoordinatorTest, a_full_answer_waits_for_a_returning_shard_as_long_as_other_nodes_stall) {
   routes->shards[0].verified_replicas = 1;
   routes->shards[0].is_returning = true;
+  Duration stall = 55ms;
   const auto count_returning_exclusions = [&] {
     routes->summarize_shards();
     get_behavior = [&](const SendScan& scan, const ScanPlan& plan) {
@@ -606,7 +607,7 @@ TEST_F(CoordinatorTest, a_full_answer_waits_for_a_returning_shard_as_long_as_oth
         return QueryBehavior{1ms, {{ShardId{9}, proto::EXCLUSION_REPAIRING}}};
       }
       const bool is_stalled = (query_number == 10 && has_shard(6)) || (query_number == 150 && has_shard(0));
-      return QueryBehavior{is_stalled ? 70ms : 10ms};
+      return QueryBehavior{is_stalled ? stall : 10ms};
     };
     run_searches(200);
     return std::ranges::count_if(outcomes, [](const auto& entry) {
@@ -615,6 +616,9 @@ TEST_F(CoordinatorTest, a_full_answer_waits_for_a_returning_shard_as_long_as_oth
     });
   };
   EXPECT_EQ(count_returning_exclusions(), 0);
+  stall = 70ms;  // More than an objective after the other shards.
+  EXPECT_EQ(count_returning_exclusions(), 1);
+  stall = 55ms;
   // The answer is partial anyway.
   routes->shards[9].verified_replicas = 0;
   routes->shards[9].expected_exclusion = proto::EXCLUSION_REPAIRING;
@@ -640,6 +644,28 @@ TEST_F(CoordinatorTest, expected_exclusions_cause_no_repeated_scan) {
   run_for(1s);
   EXPECT_EQ(outcomes.at(id).answer.value().hits.size(), 12);
   EXPECT_LT(outcomes.at(id).latency, 30ms);
+}
+
+TEST_F(CoordinatorTest, evictions_in_turn_exclude_no_shard) {
+  for (const bool is_admitted_replica_delayed : {false, true}) {
+    const TimePoint epoch_time = now + 300ms;
+    get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+      if (scan.shards->front() != ShardId{0}) {
+        return QueryBehavior();
+      }
+      if (scan.address == (now < epoch_time ? "0" : "1")) {
+        return QueryBehavior{1ms, {{ShardId{0}, proto::EXCLUSION_UNVERIFIED}}};
+      }
+      return scan.address == "0" && !is_admitted_replica_delayed
+                 ? QueryBehavior()
+                 : QueryBehavior{20ms, {{ShardId{0}, proto::EXCLUSION_DELAYED}}};
+    };
+    const SearchId id = submit({.query = "a", .timeout = 1s});
+    run_for(2s);
+    const Result<SearchAnswer>& answer = outcomes.at(id).answer;
+    ASSERT_EQ(answer.has_value(), !is_admitted_replica_delayed);
+    EXPECT_TRUE(answer ? answer->excluded.empty() : answer.error().code == ErrorCode::kOverloaded);
+  }
 }
 
 TEST_F(CoordinatorTest, a_shard_without_replicas_is_excluded) {
