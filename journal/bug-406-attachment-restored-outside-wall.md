@@ -19,7 +19,7 @@ their walls conditional on a stored passage. For a deleted e-mail, the put must 
 | Check in the command | It knows the fields of the walls but not the walls, so it would refuse an attachment with a stricter wall of its own. |
 | Refuse the line in the gateway | The retry of an applied line would be refused. With a condition, the shard's request record answers, and 0.3.0 understands it. |
 
-**Cost.** The backup is read twice if an attachment is missing. In a cluster with walls, a bulk request with attachments takes one more round, and needs the shards of their e-mails. The read of the
-e-mail and the write are not atomic, so an update of the e-mail between them is missed. A `PUT` of one passage is not checked.
+**Cost.** The backup is read twice if an attachment is missing. In a cluster with walls, a bulk request with attachments takes one more round, and needs the shards of their e-mails. [Bug 1041](bug-1041-attachment-beside-update.md)
+orders that read with updates. A `PUT` of one passage is not checked.
 
 **Tests.** `test_attachment_returns_only_within_the_walls_of_its_email` in `tests/backup/test_only_missing_rules.py`, and `tests/cli/test_export_walls.py`.

@@ -82,6 +82,25 @@ Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view pay
   return response;
 }
 
+Result<proto::DocumentStateResponse> read_document_states(const ShardStore& store,
+                                                          const proto::DocumentStateRequest& request) {
+  if (!request.reports_updates()) {
+    return store.find_document_states(request);
+  }
+  const proto::ShardState state = store.get_state();
+  const bool has_running_update =
+      std::ranges::any_of(state.filter_changes(), [&](const proto::FilterChangeProgress& change) {
+        return change.start_version() < state.last_update_version();
+      });
+  return store.find_document_states(request).map([&](proto::DocumentStateResponse response) {
+    for (proto::DocumentState& document : *response.mutable_documents()) {
+      document.set_last_update_id(state.last_update_id());
+      document.set_has_running_update(has_running_update);
+    }
+    return response;
+  });
+}
+
 }  // namespace
 
 // Threads that wait for the disk use no core, so there are more of them than cores.
@@ -104,7 +123,7 @@ void PassageService::register_methods(RpcServer& server) {
         submit_fenced_read<proto::DocumentStateResponse>(
             shard, std::move(respond),
             [request = std::move(request)](const ShardStore& store) {
-              return store.find_document_states(request);
+              return read_document_states(store, request);
             },
             scope);
       });

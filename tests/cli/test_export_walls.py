@@ -48,6 +48,46 @@ def test_export_adds_no_attachment_outside_the_wall_of_its_email(workspace, mail
     assert workspace.count_passages(secret) == 3
 
 
+@pytest.mark.parametrize("step", ["rename", "rename_and_reuse", "delete_before_wall"])
+def test_export_adds_no_attachment_of_an_email_that_has_left_its_id(workspace, tmp_path, step):
+    directory = tmp_path.name
+    workspace.admin.put_passage("note", "Lunch is at noon.", {"access": "open"})
+    message = EmailMessage()
+    message.set_content("The terms are attached.")
+    message.add_attachment("The price is 40 million.", filename="terms.txt")
+    path = workspace.directory / directory / "falcon.eml"
+    workspace.write_file(f"{directory}/falcon.eml", message.as_string())
+    workspace.load_files(directory, "--sync", access="open")
+    workspace.write_file("export.jsonl", workspace.run_command("list").stdout)
+    if step != "delete_before_wall":
+        secret = workspace.create_key("read", access="restricted")
+    delete_document(workspace, f"{directory}/falcon.eml/terms.txt")
+    restrict_document(workspace, f"{directory}/falcon.eml")
+    if step == "delete_before_wall":
+        delete_document(workspace, f"{directory}/falcon.eml")
+        secret = workspace.create_key("read", access="restricted")
+    else:
+        path.rename(path.with_name("falcon-2027.eml"))
+        workspace.load_files(directory, "--sync", access="open")
+    if step == "rename_and_reuse":
+        path.write_text("Subject: Lunch\n\nLunch is at noon.\n")
+        workspace.load_files(directory, "--sync", access="open")
+    assert workspace.run_command("load", "export.jsonl", check=False).returncode == 1
+    assert "40 million" not in workspace.run_command("list", api_key=secret).stdout
+
+
+def test_export_revives_no_first_passage_of_a_document_that_was_deleted_behind_a_wall(workspace):
+    line = {"id": "falcon", "passages": ["The price.", "The closing."], "metadata": {"access": "open"}}
+    workspace.admin.send_request("POST", "/v1/documents", [line]).expect_json()
+    workspace.write_file("export.jsonl", workspace.run_command("list").stdout)
+    secret = workspace.create_key("read", access="restricted")
+    workspace.admin.delete_passage("falcon#0")
+    restrict_document(workspace, "falcon")
+    delete_document(workspace, "falcon")
+    assert workspace.run_command("load", "export.jsonl", check=False).returncode == 1
+    assert workspace.count_passages(secret) == 0
+
+
 @pytest.mark.parametrize("deleted_count", [1, 2, 3])
 def test_export_undoes_the_delete_of_an_email_beside_walls(workspace, mail_id, deleted_count):
     ids = [f"{mail_id}/inner.eml/terms.txt", f"{mail_id}/inner.eml", mail_id]

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "access/wall_guard.h"
+#include "gateway/documents/document_states.h"
 #include "gateway/write/bulk_write.h"
 #include "proto/document.pb.h"
 
@@ -15,9 +16,30 @@ namespace driftless {
 // document has.
 std::vector<std::string> list_email_ids(std::string_view document_id, std::string_view metadata);
 
-// Whether put is outside a wall that hides the e-mail, or that may have hidden it when it was deleted.
+// An update by filter may put an e-mail behind a wall while its attachment is added. A write that precedes
+// the update on the attachment's shard is one of its matches. So the e-mails are read once the last update of
+// that shard has ended on theirs, and the write is conditional on the absence of another.
+struct EmailStates {
+  DocumentStates emails;
+  DocumentStates attachments;
+
+  // Sets the condition. attachment_id is one that was read, and is on the shard of batch.
+  void add_update_condition(const std::string& attachment_id, proto::WriteBatch& batch) const;
+};
+
+// attachment_ids has a document of each shard that gets attachments. Fails with kOverloaded if an update
+// keeps running on one of the shards.
+Task<Result<EmailStates>> read_email_states(const GatewayContext& context,
+                                            std::vector<std::string> attachment_ids,
+                                            std::vector<std::string> email_ids);
+
+// Turns the rejection for that condition into an error that asks for a retry.
+void describe_update_rejection(Error& error);
+
+// Whether put is outside a wall that hides the e-mail, or that may have hidden it when it was deleted. With
+// is_strict, that also holds if its own e-mail may have moved to another ID.
 bool may_lift_email_wall(const proto::Mutation& put, const std::string& email_id,
-                         const proto::DocumentState& email, WallGuard& guard);
+                         const proto::DocumentState& email, WallGuard& guard, bool is_strict);
 
 // Makes each put of plan for which may_lift_email_wall() holds conditional on a stored passage, so that it
 // adds none. The shard decides that, so a retry gets the outcome of its first attempt. guard may be null.
@@ -25,7 +47,8 @@ bool may_lift_email_wall(const proto::Mutation& put, const std::string& email_id
 Task<Result<std::vector<uint64_t>>> restrict_attachment_puts(const GatewayContext& context, BulkPlan& plan,
                                                              WallGuard* guard);
 
-// Replaces the errors of the conditions that restrict_attachment_puts() has added to line_numbers.
+// Replaces the errors of the conditions that restrict_attachment_puts() has added, to line_numbers and to
+// batches.
 void describe_attachment_refusals(std::span<const uint64_t> line_numbers, BulkResult& result);
 
 }  // namespace driftless

@@ -117,16 +117,27 @@ Task<Result<bool>> may_be_amended(const GatewayContext& context, ShardId shard,
   });
 }
 
-Task<DocumentStates> read_email_states(const GatewayContext& context,
-                                       const std::vector<MissingDocument>& documents,
-                                       const std::string& request_id) {
+// Also makes batch conditional on those states.
+Task<DocumentStates> read_document_emails(const GatewayContext& context,
+                                          const std::vector<MissingDocument>& documents,
+                                          proto::WriteBatch& batch) {
   std::set<std::string> ids;
   for (const MissingDocument& document : documents) {
     ids.insert(document.email_ids.begin(), document.email_ids.end());
   }
   ids.erase("");
-  return ids.empty() ? make_ready_task(DocumentStates())
-                     : read_document_states(context, {ids.begin(), ids.end()}, request_id);
+  if (ids.empty()) {
+    co_return DocumentStates();
+  }
+  std::vector<std::string> attachment_ids(1, documents.front().id);
+  std::vector<std::string> email_ids(ids.begin(), ids.end());
+  Result<EmailStates> states =
+      co_await read_email_states(context, std::move(attachment_ids), std::move(email_ids));
+  if (!states) {
+    co_return DocumentStates{.status = tl::unexpected(states.error())};
+  }
+  states->add_update_condition(documents.front().id, batch);
+  co_return std::move(states->emails);
 }
 
 // A missing e-mail may have been deleted behind a wall.
@@ -137,7 +148,7 @@ bool may_leave_email_walls(const proto::WriteBatch& backup, const MissingDocumen
     return true;
   }
   return std::ranges::any_of(document.indexes, [&](int index) {
-    return may_lift_email_wall(backup.mutations(index), email_id, email->second, guard);
+    return may_lift_email_wall(backup.mutations(index), email_id, email->second, guard, /*is_strict=*/true);
   });
 }
 
@@ -229,7 +240,7 @@ Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& conte
   std::erase_if(documents, [](const MissingDocument& document) { return document.indexes.empty(); });
   DocumentStates emails;
   if (attachments.wall_guard != nullptr) {
-    emails = co_await read_email_states(context, documents, request_id);
+    emails = co_await read_document_emails(context, documents, batch);
   }
   if (!emails.status) {
     co_return tl::unexpected(emails.status.error());
@@ -252,8 +263,11 @@ Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& conte
   if (batch.mutations().empty()) {
     co_return counts;
   }
-  const auto reply =
+  auto reply =
       co_await commit_to_shard(context, ShardId{restore.shard()}, std::move(batch), std::move(connection));
+  if (!reply) {
+    describe_update_rejection(reply.error());
+  }
   co_return reply.map([&](const proto::WriteResponse& response) {
     for (const Version version : response.versions()) {
       ++(version == kConditionFailedVersion    ? counts.changed

@@ -30,7 +30,7 @@ Task<Status> read_shard_states(const GatewayContext& context, proto::DocumentSta
 }
 
 Task<DocumentStates> read_states_by_shard(const GatewayContext& context, const std::vector<std::string>& ids,
-                                          const std::string& request_id) {
+                                          const std::string& request_id, bool reports_updates) {
   const ShardMap shard_map = context.topology_source.get_shard_map();
   std::map<ShardId, proto::DocumentStateRequest> requests;
   for (const std::string& id : ids) {
@@ -41,6 +41,7 @@ Task<DocumentStates> read_states_by_shard(const GatewayContext& context, const s
     shards.push_back(shard);
     request.set_shard(to_underlying(shard));
     request.set_request_id(request_id);
+    request.set_reports_updates(reports_updates);
   }
   DocumentStates states;
   proto::LineOutcomes outcomes;
@@ -58,10 +59,10 @@ Task<DocumentStates> read_states_by_shard(const GatewayContext& context, const s
 }  // namespace
 
 Task<DocumentStates> read_document_states(const GatewayContext& context, std::vector<std::string> ids,
-                                          const std::string& request_id) {
+                                          const std::string& request_id, bool reports_updates) {
   DocumentStates states;
   const auto read_states = [&]() -> Task<Status> {
-    states = co_await read_states_by_shard(context, ids, request_id);
+    states = co_await read_states_by_shard(context, ids, request_id, reports_updates);
     co_return states.status;
   };
   std::ignore = co_await repeat_after_split(context, read_states);

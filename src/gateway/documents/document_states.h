@@ -6,8 +6,8 @@
 
 namespace driftless {
 
-// Asks only the shards of ids, which are distinct.
+// Asks only the shards of ids, which are distinct. For reports_updates, see DocumentStateRequest.
 Task<DocumentStates> read_document_states(const GatewayContext& context, std::vector<std::string> ids,
-                                          const std::string& request_id);
+                                          const std::string& request_id, bool reports_updates = false);
 
 }  // namespace driftless

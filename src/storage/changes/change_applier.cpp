@@ -257,6 +257,12 @@ Result<ChangeEffects> start_change(const ChangeSource& source, ChangeCache& cach
   }
   // An update may confirm metadata without modifying it, which a retry of another change must not undo.
   state.set_last_version(state.last_version() + (start.definition().has_update() ? 1 : 0));
+  // Only a change of cluster version 2 awaits declarations.
+  if (start.definition().has_update() && start.definition().awaits_declarations() &&
+      start.definition().document_id().empty()) {
+    state.set_last_update_version(state.last_version());
+    state.set_last_update_id(hash_bytes(change_id));
+  }
   ChangeEffects effects{.wall_fields = collect_deleted_wall_fields(*queue)};
   if (start.has_first_step()) {
     DRIFTLESS_RETURN_IF_ERROR(StepApplier(*queue, state, *start.mutable_first_step())

@@ -1,8 +1,11 @@
 #include "storage/shard/deleted_metadata.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 
 #include "common/hash.h"
+#include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
 
 namespace driftless {
@@ -83,11 +86,62 @@ Result<uint64_t> read_deleted_hash(const Tables& tables, ShardId shard, std::str
   });
 }
 
+// The rows of hashes that one log entry changes.
+class DeletedHashRows {
+ public:
+  DeletedHashRows(const Tables& tables, ShardId shard) : tables_(tables), shard_(shard) {}
+
+  // Records a deletion of the passage.
+  Status add_hash(std::string_view passage_id, uint64_t hash) {
+    return update_hash(passage_id, [&](uint64_t stored_hash) {
+      return stored_hash == 0 || is_same_hash(stored_hash, hash) ? hash : kDifferingMetadata;
+    });
+  }
+
+  // The same, unless the passage has never been deleted.
+  Status compare_hash(std::string_view passage_id, uint64_t hash) {
+    return update_hash(passage_id, [&](uint64_t stored_hash) {
+      return stored_hash == 0 || is_same_hash(stored_hash, hash) ? stored_hash : kDifferingMetadata;
+    });
+  }
+
+  void write_rows(RowBatch& batch) const {
+    for (const auto& [key, hashes] : rows_) {
+      if (!hashes.empty()) {
+        batch.put(Table::kState, Key().append(key), hashes);
+      }
+    }
+  }
+
+ private:
+  Status update_hash(std::string_view passage_id, absl::FunctionRef<uint64_t(uint64_t)> compute_hash) {
+    const auto [key, offset] = locate_hash(shard_, passage_id);
+    const auto [row, is_new] = rows_.try_emplace(std::string(key.view()));
+    std::string& hashes = row->second;
+    if (is_new) {
+      Result<std::string> stored = read_state_row(tables_, key);
+      DRIFTLESS_RETURN_IF_ERROR(stored);
+      hashes = std::move(*stored);
+    }
+    const std::string_view stored_hash =
+        std::string_view(hashes).substr(std::min(offset, hashes.size()), kHashBytes);
+    if (const uint64_t hash = compute_hash(decode_trailing_number(stored_hash)); hash != 0) {
+      hashes.resize(std::max(hashes.size(), offset + kHashBytes));
+      hashes.replace(offset, kHashBytes, Key().append(hash).view());
+    }
+    return {};
+  }
+
+  const Tables& tables_;
+  const ShardId shard_;
+  std::map<std::string, std::string> rows_;
+};
+
 }  // namespace
 
 Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<const PassageChange> changes,
                                bool separates_plain_passages, RowBatch& batch) {
-  std::map<std::string, std::string> rows;
+  DeletedHashRows rows(tables, shard);
   const auto first_metadata =
       find_deleted_first_passages(separates_plain_passages ? changes : changes.first(0));
   // By routing key and row number.
@@ -101,29 +155,18 @@ Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<co
       }
       continue;
     }
-    const auto [key, offset] = locate_hash(shard, previous->id);
-    const auto [row, is_new] = rows.try_emplace(std::string(key.view()));
-    if (is_new) {
-      Result<std::string> stored = read_state_row(tables, key);
-      DRIFTLESS_RETURN_IF_ERROR(stored);
-      row->second = std::move(*stored);
+    const std::optional<PassageLocation> location = parse_passage_id(previous->id);
+    const auto first = location ? first_metadata.find(location->document_id) : first_metadata.end();
+    const uint64_t hash = hash_metadata(previous->id, previous->metadata);
+    const bool differs_from_first = first != first_metadata.end() && first->second != previous->metadata;
+    DRIFTLESS_RETURN_IF_ERROR(
+        rows.add_hash(previous->id, differs_from_first ? hash & ~kSeparateDeletionBit : hash));
+    if (separates_plain_passages && location && first == first_metadata.end() &&
+        has_document_field(location->document_id, previous->metadata)) {
+      DRIFTLESS_RETURN_IF_ERROR(rows.compare_hash(format_passage_id({location->document_id, 0}), hash));
     }
-    row->second.resize(std::max(row->second.size(), offset + kHashBytes));
-    uint64_t hash = hash_metadata(previous->id, previous->metadata);
-    if (const auto first = first_metadata.find(get_routing_key(previous->id));
-        first != first_metadata.end() && first->second != previous->metadata &&
-        parse_passage_id(previous->id)) {
-      hash &= ~kSeparateDeletionBit;
-    }
-    const uint64_t stored_hash =
-        decode_trailing_number(std::string_view(row->second).substr(offset, kHashBytes));
-    row->second.replace(
-        offset, kHashBytes,
-        Key().append(stored_hash == 0 || is_same_hash(stored_hash, hash) ? hash : kDifferingMetadata).view());
   }
-  for (const auto& [key, hashes] : rows) {
-    batch.put(Table::kState, Key().append(key), hashes);
-  }
+  rows.write_rows(batch);
   for (const auto& [row, version] : change_versions) {
     batch.put(Table::kState, make_change_key(shard, row.first, row.second), Key().append(version).view());
   }
@@ -166,6 +209,14 @@ Result<bool> has_metadata_changed_after(const Tables& tables, ShardId shard, std
     }
   }
   return false;
+}
+
+Result<bool> has_had_different_metadata(const Tables& tables, ShardId shard, std::string_view document_id) {
+  const std::string first_id = format_passage_id({document_id, 0});
+  return read_deleted_hash(tables, shard, first_id).and_then([&](uint64_t hash) {
+    return hash == kDifferingMetadata ? true
+                                      : has_metadata_changed_after(tables, shard, first_id, /*version=*/0);
+  });
 }
 
 }  // namespace driftless

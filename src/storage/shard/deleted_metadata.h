@@ -11,7 +11,10 @@ namespace driftless {
 
 // For the changes of one log entry. batch must have no other deletion in their documents. Without
 // separates_plain_passages, a change of the passage x also counts for the document x, and the reverse. As in
-// cluster version 1, nothing is then recorded for was_deleted_with_first_passage() either.
+// cluster version 1, a deletion then affects no other passage either.
+//
+// The first passage stands for its document. So if it was deleted earlier, it counts as deleted again with
+// the metadata of each later deletion in that document.
 [[nodiscard]] Status record_deleted_metadata(const Tables& tables, ShardId shard,
                                              std::span<const PassageChange> changes,
                                              bool separates_plain_passages, RowBatch& batch);
@@ -35,6 +38,10 @@ namespace driftless {
 // Returns whether the passage, or another one of its document, has got other metadata after that version.
 [[nodiscard]] Result<bool> has_metadata_changed_after(const Tables& tables, ShardId shard,
                                                       std::string_view passage_id, Version version);
+
+// Returns whether the document's metadata has ever changed, also by a delete and a write.
+[[nodiscard]] Result<bool> has_had_different_metadata(const Tables& tables, ShardId shard,
+                                                      std::string_view document_id);
 
 // key_suffix follows the shard and StateRow::kDeletedMetadata in the key of a row.
 inline uint64_t get_deleted_row_routing_hash(std::string_view key_suffix) {

@@ -9,6 +9,7 @@
 #include "common/passages/document_id.h"
 #include "query/filter.h"
 #include "schema/document_attributes.h"
+#include "storage/shard/deleted_metadata.h"
 #include "storage/shard/deleted_wall_rows.h"
 #include "storage/shard/document_rows.h"
 #include "storage/shard/write_applier.h"
@@ -137,6 +138,11 @@ Result<proto::DocumentStateResponse> read_document_states(const Tables& tables, 
     Result<std::string> record = read_deleted_wall_values(tables, shard, id, *row, snapshot.get());
     DRIFTLESS_RETURN_IF_ERROR(record);
     state->set_deleted_wall_values(std::move(*record));
+    if (request.reports_updates() && state->metadata().empty()) {
+      const Result<bool> had_other_metadata = has_had_different_metadata(tables, shard, id);
+      DRIFTLESS_RETURN_IF_ERROR(had_other_metadata);
+      state->set_had_other_metadata(*had_other_metadata);
+    }
     size_bytes += state->ByteSizeLong();
     *response.add_documents() = std::move(*state);
   }

@@ -10,6 +10,7 @@
 #include "replication/line_outcomes.h"
 #include "replication/restore_state.h"
 #include "replication/split_state.h"
+#include "replication/write_condition.h"
 #include "schema/schema_state.h"
 #include "storage/shard/deleted_metadata.h"
 #include "storage/shard/document_rows.h"
@@ -173,6 +174,9 @@ Status WriteApplier::validate_write() const {
   if (write_.has_migration_version_floor() != state_.is_migrating()) {
     return make_error(ErrorCode::kUnavailable, "shard {} is {}migrating", to_underlying(shard_),
                       state_.is_migrating() ? "" : "not ");
+  }
+  if (write_.has_expected_update_id() && write_.expected_update_id() != state_.last_update_id()) {
+    return make_error(ErrorCode::kPreconditionFailed, "{}", kOvertakingUpdateMessage);
   }
   for (int index = 0; index < write_.mutations_size(); ++index) {
     if (write_.mutations(index).is_redacted() &&
