@@ -42,7 +42,7 @@ A read makes one `fstat` for each pack that it touches, which took 234 ns. That 
 | A search with k = 100 | 1,182, 1,315, 1,177 | 1,263, 1,132, 1,298 |
 | A get | 149, 199, 177 | 154, 219, 201 |
 
-The first start after the upgrade or a snapshot compares all packs. That shard then opened in 0.73 s, and otherwise in 0.11 to 0.16 s. The word files have a new format, so a node builds them again once.
+The first start after the upgrade or a snapshot compares all packs, and pauses for searches. That shard then opened in 0.73 s, and otherwise in 0.11 to 0.16 s. The word files have a new format, so a node builds them again once.
 
 ## Tests
 

@@ -31,4 +31,6 @@ A process that has been stopped since before the active controller took over mus
 
 ## Tests
 
+A copy on other ports ran all processes but one node. Before the fix, its finalization gave every process of the original version 2. Now it was refused, and succeeded once that node had started in the copy, while the original kept version 1.
+
 `test_member_that_only_etcd_knows_prevents_finalization`. `test_erasure_ends_after_a_damaged_database_is_replaced` is still expected to fail.

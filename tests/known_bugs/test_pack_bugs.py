@@ -15,8 +15,8 @@ PACK_ALONE = pytest.mark.xfail(
     "suffixes", [(".pack", ".dictionary"), pytest.param((".pack",), marks=PACK_ALONE)], ids="".join
 )
 def test_intact_copy_of_a_pack_is_readable_after_an_erasure(start_small_cluster, suffixes):
-    """An erasure replaces a dictionary that has erased words (TextStore::choose_dictionary,
-    storage/texts/text_store.cpp:478), and deletes its files. A copy of a pack from before then still names it.
+    """An erasure replaces a dictionary that has erased words (TextStore::choose_dictionary),
+    and deletes its files. A copy of a pack from before then still names it.
     """
     cluster = start_small_cluster()
     cluster.client.load_passages(
