@@ -8,6 +8,7 @@
 #include "common/limits.h"
 #include "common/passages/stored_text.h"
 #include "common/text.h"
+#include "ingest/text_margins.h"
 
 namespace driftless {
 namespace {
@@ -60,6 +61,7 @@ StructuredText read_plain_text(std::string_view text) {
   absl::StrReplaceAll({{"\r\n", "\n"}, {"\r", "\n"}}, &result.text);
   result.page_starts = find_page_starts(result.text);
   result.table_rows = find_table_rows(result.text);
+  result.inline_margins = find_text_margins(result.text);
   return result;
 }
 

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "common/passages/stored_text.h"
+
 namespace driftless {
 
 // What a file declares about a paragraph.
@@ -41,7 +43,8 @@ struct StructuredText {
   std::vector<StyledParagraph> styled_paragraphs;
   std::vector<TableRow> table_rows;  // They do not overlap.
   std::vector<Note> notes;
-  std::vector<Note> margins;  // The distinct headers and footers.
+  std::vector<Note> margins;                // The distinct headers and footers.
+  std::vector<MarginRange> inline_margins;  // The headers and footers that are a part of text.
   // What the file does not show, and the reader of release 0.3.0 stored, such as a disabled header.
   std::string omitted_text;
   // What the members above have, and that reader did not store, such as a drop-down's value. If either list

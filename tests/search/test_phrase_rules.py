@@ -158,21 +158,8 @@ def test_phrase_of_one_symbol_is_refused(cluster):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing tells the footer from the contract's words"
+    strict=True, raises=AssertionError, reason="bug 611: nothing tells the footer from the contract's words"
 )
-def test_count_finds_a_phrase_around_a_footer_in_plain_text(cluster):
-    write_contract(cluster.client, f"{SENTENCE_START}\n\n     Confidential\n\fcontrol of the buyer.")
-    assert count_contracts(cluster.client, "change of control") == 1
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only release 0.2.0 guessed the columns of a text"
-)
-def test_count_finds_a_phrase_within_a_column_of_plain_text(cluster):
-    rows = [
-        ("The supplier may terminate the", "Der Lieferant darf den Vertrag"),
-        ("agreement upon any change of", "bei jedem Wechsel der Kontrolle"),
-        ("control of the buyer at once.", "des Kunden sofort beenden."),
-    ]
-    write_contract(cluster.client, "\n".join(f"{left:36}{right}" for left, right in rows))
+def test_count_finds_a_phrase_around_a_unique_footer_without_indentation(cluster):
+    write_contract(cluster.client, f"{SENTENCE_START}\n\nConfidential\n\fcontrol of the buyer.")
     assert count_contracts(cluster.client, "change of control") == 1

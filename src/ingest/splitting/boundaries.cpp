@@ -67,6 +67,16 @@ bool is_contents_entry(std::string_view text) {
          (text.find(". . . .") != std::string_view::npos || text.find("......") != std::string_view::npos);
 }
 
+// True for a line with a gutter beyond the number of a clause. After a sentence, it needs four spaces.
+bool has_aligned_cells(std::string_view text) {
+  constexpr size_t kMaxLabelBytes = 14;
+  constexpr size_t kMaxRowBytes = 512;
+  const size_t gutter =
+      text.size() <= kMaxRowBytes ? text.find("   ", kMaxLabelBytes) : std::string_view::npos;
+  return gutter != std::string_view::npos && (text.substr(gutter).starts_with("    ") ||
+                                              classify_ending(text.substr(0, gutter)) != Ending::kSentence);
+}
+
 // True for "(b) a merger" and "- a merger".
 bool starts_list_item(std::string_view text) {
   return starts_with_any(text, {"(", "- ", "* ", "•"}) || starts_with_lowercase(text);
@@ -126,7 +136,8 @@ class OutlineFinder {
       locate_row(line);
       identify_line(line, next.text.empty() || next.starts_paragraph() || is_rule(next.text));
       add_line_boundary(line);
-      add_inner_boundaries(line);
+      add_inner_boundaries(line, has_aligned_cells(line.text) &&
+                                     (has_aligned_cells(previous_.text) || has_aligned_cells(next.text)));
       line.is_heading |= is_rule(line.text) && previous_.is_heading && !line.starts_paragraph();
       previous_ = std::move(line);
     }
@@ -350,7 +361,8 @@ class OutlineFinder {
     return is_continued ? BoundaryKind::kPhrase : BoundaryKind::kParagraph;
   }
 
-  void add_inner_boundaries(const Line& line) {
+  // A row of columns that are aligned with spaces is cut only where a clause starts.
+  void add_inner_boundaries(const Line& line, bool is_aligned_row) {
     const std::string_view text = line.text;
     size_t clause_offset = line.clause.depth != 0 ? 0 : SIZE_MAX;
     int clause_depth = line.clause.depth;
@@ -396,7 +408,7 @@ class OutlineFinder {
           lists_references = false;
         }
       }
-      if (kind) {
+      if (kind && (!is_aligned_row || kind == BoundaryKind::kClause)) {
         add_boundary(after, limit_within_row(line, *kind));
       }
     }

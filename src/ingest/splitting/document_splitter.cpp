@@ -154,16 +154,61 @@ const Entry* find_entry(const std::vector<Entry>& entries, size_t offset) {
   return next == entries.begin() ? nullptr : &*std::prev(next);
 }
 
+// Returns the outline that document has without its inline margins. Each margin stays with the text before
+// it, and no boundary follows one within a sentence.
+Outline find_body_outline(const StructuredText& document) {
+  if (document.inline_margins.empty()) {
+    return find_outline(document);
+  }
+  StructuredText body = document;
+  for (const MarginRange& margin : document.inline_margins) {
+    std::replace_if(
+        body.text.begin() + margin.begin, body.text.begin() + margin.end,
+        [](char byte) { return byte != '\n' && byte != '\f'; }, ' ');
+  }
+  Outline outline = find_outline(body);
+  const auto follows_margin = [&](const Boundary& boundary) {
+    return std::ranges::binary_search(document.inline_margins, uint32_t{boundary.offset}, {},
+                                      &MarginRange::end);
+  };
+  std::erase_if(outline.boundaries, [&](const Boundary& boundary) {
+    return boundary.kind < BoundaryKind::kSentence && follows_margin(boundary);
+  });
+  for (Boundary& boundary : outline.boundaries) {
+    const std::string_view gap =
+        std::string_view(document.text)
+            .substr(boundary.offset - boundary.white_space_bytes, boundary.white_space_bytes);
+    if (const std::string_view margin = trim_white_space(gap); !margin.empty()) {
+      boundary.white_space_bytes = gap.end() - margin.end();
+    }
+  }
+  return outline;
+}
+
+// Returns the margins that have text on both sides within the passage from begin to end, as offsets in it.
+std::vector<MarginRange> select_inner_margins(std::span<const MarginRange> margins, size_t begin,
+                                              size_t end) {
+  std::vector<MarginRange> selected;
+  const auto offset = static_cast<uint32_t>(begin);
+  for (auto margin = std::ranges::upper_bound(margins, offset, {}, &MarginRange::begin);
+       margin != margins.end() && margin->end < end; ++margin) {
+    selected.push_back({margin->begin - offset, margin->end - offset});
+  }
+  return selected;
+}
+
 class PassageWriter {
  public:
   explicit PassageWriter(const StructuredText& document)
-      : document_(document), outline_(find_outline(document)) {}
+      : document_(document), outline_(find_body_outline(document)) {}
 
   std::vector<std::string> write_passages() && {
     std::span notes(document_.notes);
     for (const std::string_view text : cut_text(document_.text, outline_.boundaries)) {
       const size_t begin = text.data() - document_.text.data();
-      add_passage(text, get_layout(begin));
+      PassageLayout layout = get_layout(begin);
+      layout.margins = select_inner_margins(document_.inline_margins, begin, begin + text.size());
+      add_passage(text, layout);
       if (!notes.empty() && classify_ending(text) == Ending::kSentence) {
         const auto later_note = std::ranges::upper_bound(notes, begin + text.size(), {}, &Note::offset);
         add_notes({notes.begin(), later_note});

@@ -67,10 +67,10 @@ bool TokenCheck::is_safe_cut(std::string_view text, size_t offset) {
   before.remove_prefix(begin);
   after = after.substr(0, end);
   original_.clear();
-  original_.append_passage({before.data(), after.data() + after.size()});
+  original_.append_excerpt({before.data(), after.data() + after.size()});
   changed_.clear();
-  changed_.append_passage(before);
-  changed_.append_passage(after);
+  changed_.append_excerpt(before);
+  changed_.append_excerpt(after);
   return are_equal_graphs(original_, changed_);
 }
 
@@ -94,9 +94,9 @@ std::vector<bool> TokenCheck::mark_word_interiors(std::string_view text) {
 
 bool TokenCheck::has_same_tokens(std::string_view text, std::string_view changed_text) {
   original_.clear();
-  original_.append_passage(text);
+  original_.append_excerpt(text);
   changed_.clear();
-  changed_.append_passage(changed_text);
+  changed_.append_excerpt(changed_text);
   return are_equal_graphs(original_, changed_);
 }
 

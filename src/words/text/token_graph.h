@@ -1,7 +1,8 @@
 // The tokens of one passage, or of successive ones, with their alternative readings.
 //
 // Token i leads from node i to node i + 1. A join is a further token that spans the parts of a hyphenated
-// word. A skip leads over a margin or an optional symbol without any token. A phrase matches along any path.
+// word. A skip leads over a margin or an optional symbol without any token. A jump leads from the end
+// of a line of a column to its next line, and only follows a token. A phrase matches along any path.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -17,7 +18,7 @@
 namespace driftless {
 
 // Raise it with each change of the tokens of any text, so that the word index is rebuilt.
-inline constexpr uint32_t kTokenizerVersion = 2;
+inline constexpr uint32_t kTokenizerVersion = 3;
 // The token of one or more successive kPhraseBarrier characters.
 inline constexpr std::string_view kBarrierToken = "\x01";
 
@@ -40,6 +41,8 @@ class TokenGraph {
   void clear();
   // Appends the tokens of a stored text. No token continues from the passage before.
   void append_passage(std::string_view stored_text);
+  // The same without jumps and their joins, for an excerpt whose columns are incomplete.
+  void append_excerpt(std::string_view text);
   // Replaces the tokens by those of a stored text, and returns the range of each in that text. It is slower.
   std::vector<TextRange> locate_tokens(std::string_view stored_text);
 
@@ -48,7 +51,7 @@ class TokenGraph {
   std::string_view get_token(TokenNode node) const {
     return {bytes_.data() + token_offsets_[node], token_offsets_[node + 1] - token_offsets_[node]};
   }
-  bool has_alternatives() const { return !joins_.empty() || !skips_.empty(); }
+  bool has_alternatives() const { return !joins_.empty() || !skips_.empty() || !jumps_.empty(); }
   // No path from the first node to the last has fewer tokens.
   size_t compute_min_token_count() const;
 
@@ -82,10 +85,11 @@ class TokenGraph {
     }
   }
 
-  // Calls visit once with node, and with each node that skips alone reach from it.
+  // Calls visit once with node, and with each node that skips alone reach from it or from the end of its
+  // jump.
   template <typename Visitor>
   void visit_skip_closure(TokenNode node, const Visitor& visit) const {
-    if (skips_.empty()) {
+    if (skips_.empty() && jumps_.empty()) {
       visit(node);
     } else {
       std::ranges::for_each(list_skip_closure(node), visit);
@@ -113,6 +117,7 @@ class TokenGraph {
   std::vector<uint32_t> token_offsets_{0};
   std::vector<Join> joins_;  // Ordered by begin.
   std::vector<Skip> skips_;  // Ordered by begin.
+  std::vector<Skip> jumps_;  // Ordered by begin.
 };
 
 }  // namespace driftless

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <optional>
 #include <ranges>
+#include <span>
 #include <utility>
 
 #include "common/passages/stored_text.h"
@@ -15,6 +16,7 @@
 #include "index/intrinsics.h"
 #include "words/text/characters.h"
 #include "words/text/page_labels.h"
+#include "words/text/text_columns.h"
 #include "words/text/token_graph.h"
 
 namespace driftless {
@@ -22,9 +24,11 @@ namespace {
 
 // A hyphen at the end of a line joins two parts of a word only if each has this many bytes.
 constexpr size_t kMinWordPartBytes = 2;
-// These two keep the number of paths between neighboring words small.
+// These three keep the number of paths between neighboring words small.
 constexpr uint32_t kMaxWordPartCount = 4;
 constexpr size_t kMaxMarginCount = 64;
+// The lines of a passage's margins that get a skip of their own, beside the last of each margin.
+constexpr size_t kMaxInnerMarginLineCount = 48;
 
 constexpr int32_t kBarrierCodePoint = 0x2063;
 constexpr int32_t kPerMilleSign = 0x2030;
@@ -102,6 +106,10 @@ bool is_letter_byte(char byte) {
   return absl::ascii_isalpha(byte) || !absl::ascii_isascii(byte);
 }
 
+bool is_later_word_part(std::string_view token) {
+  return token.size() >= kMinWordPartBytes && is_letter_byte(token.front());
+}
+
 }  // namespace
 
 class TokenGraph::Tokenizer {
@@ -110,8 +118,14 @@ class TokenGraph::Tokenizer {
   explicit Tokenizer(TokenGraph& graph, std::vector<TextRange>* token_ranges = nullptr)
       : graph_(graph), token_ranges_(token_ranges), byte_count_(graph.token_offsets_.back()) {}
 
-  void read_passage(std::string_view stored_text) {
+  void read_passage(std::string_view stored_text, bool reads_columns = true) {
     const std::string_view text = remove_margins(stored_text);
+    const std::vector<std::string_view> column_gaps =
+        reads_columns ? find_column_gaps(text) : std::vector<std::string_view>();
+    for (const std::string_view gap : column_gaps) {
+      column_edges_.insert(column_edges_.end(), {{gap.begin(), /*ends_line=*/true}, {gap.end()}});
+    }
+    std::ranges::sort(column_edges_, {}, &ColumnEdge::position);
     const auto join_count = std::ssize(graph_.joins_);
     const auto skip_count = std::ssize(graph_.skips_);
     size_t offset = 0;
@@ -122,6 +136,7 @@ class TokenGraph::Tokenizer {
     }
     read_text(text.substr(offset));
     end_token();
+    add_jumps(column_gaps);
     std::ranges::sort(graph_.joins_ | std::views::drop(join_count), {}, &Join::begin);
     std::ranges::sort(graph_.skips_ | std::views::drop(skip_count), {}, &Skip::begin);
   }
@@ -140,6 +155,14 @@ class TokenGraph::Tokenizer {
     bool has_line_break = false;
   };
 
+  // The start or the end of a line of a column.
+  struct ColumnEdge {
+    const char* position = nullptr;
+    bool ends_line = false;
+    TokenNode node = 0;
+    bool follows_hyphen = false;
+  };
+
   // Returns the recorded margins, and the page labels outside them.
   std::vector<MarginRange> list_margins(std::string_view text, std::string_view stored_text) const {
     std::vector<MarginRange> margins = decode_margins(stored_text);
@@ -153,7 +176,23 @@ class TokenGraph::Tokenizer {
     return margins;
   }
 
+  // text follows that of the previous call. Locates the column edges in it.
   void read_text(std::string_view text) {
+    for (; edge_count_ < column_edges_.size() && column_edges_[edge_count_].position <= text.end();
+         ++edge_count_) {
+      ColumnEdge& edge = column_edges_[edge_count_];
+      read_characters({text.begin(), edge.position});
+      text = {edge.position, text.end()};
+      if (edge.ends_line) {
+        end_line();
+      }
+      edge.node = graph_.get_last_node();
+      edge.follows_hyphen = hyphenated_word_ && hyphenated_word_->node + 1 == edge.node;
+    }
+    read_characters(text);
+  }
+
+  void read_characters(std::string_view text) {
     while (token_ranges_ != nullptr && !text.empty()) {
       read_character(consume_code_point(text));
       record_character();
@@ -274,14 +313,28 @@ class TokenGraph::Tokenizer {
     byte_count_ = end;
   }
 
-  void read_margin(std::string_view text) {
+  // Ends the token before a text that does not continue it.
+  void end_line() {
     if (state_ == State::kAfterSoftHyphen) {
       end_hyphenated_word();
     }
     end_token();
+  }
+
+  // Each line has its own skip, because a line that recurs on every page may still belong to the sentence.
+  void read_margin(std::string_view text) {
+    end_line();
     const std::optional<HyphenatedWord> word = std::exchange(hyphenated_word_, std::nullopt);
-    const TokenNode begin = graph_.get_last_node();
-    read_text(text);
+    TokenNode begin = graph_.get_last_node();
+    while (!text.empty()) {
+      const size_t line_size = std::min(text.find_first_of("\n\f"), text.size() - 1) + 1;
+      read_text(text.substr(0, line_size));
+      text.remove_prefix(line_size);
+      if (state_ == State::kBetweenTokens && begin != graph_.get_last_node() && !is_blank(text) &&
+          inner_margin_line_count_++ < kMaxInnerMarginLineCount) {
+        add_skip(std::exchange(begin, graph_.get_last_node()));
+      }
+    }
     end_token();
     add_skip(begin);
     last_symbol_skip_.reset();
@@ -415,7 +468,7 @@ class TokenGraph::Tokenizer {
   void add_joins(TokenNode node) {
     const TokenNode end = graph_.get_last_node();
     const std::string part(graph_.get_token(end - 1));
-    if (part.size() < kMinWordPartBytes || !is_letter_byte(part.front())) {
+    if (!is_later_word_part(part)) {
       return;
     }
     std::vector<Join>& joins = graph_.joins_;
@@ -425,6 +478,29 @@ class TokenGraph::Tokenizer {
       }
     }
     joins.push_back({node, end, 2, std::string(graph_.get_token(node)) + part});
+  }
+
+  // gaps are those of column_edges_, which have all been read.
+  void add_jumps(std::span<const std::string_view> gaps) {
+    const auto find_edge = [&](const char* position) {
+      return *std::ranges::lower_bound(column_edges_, position, {}, &ColumnEdge::position);
+    };
+    const auto jump_count = std::ssize(graph_.jumps_);
+    for (const std::string_view gap : gaps) {
+      const ColumnEdge line_end = find_edge(gap.begin());
+      const TokenNode next_node = find_edge(gap.end()).node;
+      if (line_end.node == next_node || next_node == graph_.get_last_node()) {
+        continue;
+      }
+      graph_.jumps_.push_back({line_end.node, next_node});
+      if (const std::string_view part = graph_.get_token(next_node);
+          line_end.follows_hyphen && is_later_word_part(part)) {
+        graph_.joins_.push_back({line_end.node - 1, next_node + 1, 2,
+                                 std::string(graph_.get_token(line_end.node - 1)).append(part)});
+      }
+    }
+    std::ranges::sort(graph_.jumps_ | std::views::drop(jump_count), {},
+                      [](const Skip& jump) { return std::pair(jump.begin, jump.end); });
   }
 
   void add_skip(TokenNode begin) {
@@ -466,10 +542,17 @@ class TokenGraph::Tokenizer {
   std::optional<HyphenatedWord> hyphenated_word_;
   std::optional<size_t> last_symbol_skip_;  // An index in skips_.
   std::optional<TokenNode> last_barrier_end_;
+  size_t inner_margin_line_count_ = 0;
+  std::vector<ColumnEdge> column_edges_;  // Ordered by position.
+  size_t edge_count_ = 0;                 // Of those that have their node.
 };
 
 void TokenGraph::append_passage(std::string_view stored_text) {
   Tokenizer(*this).read_passage(stored_text);
+}
+
+void TokenGraph::append_excerpt(std::string_view text) {
+  Tokenizer(*this).read_passage(text, /*reads_columns=*/false);
 }
 
 std::vector<TextRange> TokenGraph::locate_tokens(std::string_view stored_text) {
