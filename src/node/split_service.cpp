@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/text.h"
+#include "membership/node_resources.h"
 #include "placement/floor_shard.h"
 #include "replication/split_state.h"
 
@@ -123,6 +124,12 @@ void SplitService::copy_from_parent(ShardId shard, const ShardMap& map, Progress
     return;
   }
   if (job.copied_position == parent_state->applied_position()) {
+    return;
+  }
+  // A copy that has caught up continues, because the end of the split frees its parent.
+  if (!progress.is_caught_up && parent_state->split().stage() < proto::SPLIT_SEALED &&
+      (host_.is_disk_full(shard) || is_disk_full(host_.get_resources()))) {
+    finish_step(shard, make_error(ErrorCode::kOverloaded, "it waits for disk space on its nodes"));
     return;
   }
   ShardCopyOptions options{.covers_hash = std::bind_front(&ShardMap::covers_hash, map, shard),

@@ -9,6 +9,7 @@
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "common/random_id.h"
+#include "membership/node_resources.h"
 #include "replication/configuration.h"
 #include "replication/split_state.h"
 
@@ -66,10 +67,21 @@ void ReplicaDriver::refresh_assignment() {
 }
 
 void ReplicaDriver::receive_message(const std::string& sender_node, proto::ReplicationMessage message) {
-  if (is_running()) {
-    replica_->receive_message(sender_node, std::move(message));
-    schedule_actions();
+  if (!is_running()) {
+    return;
   }
+  // A new replica may have gigabytes of log to replay, and no write waits for it. The primary sends the
+  // entries again. Only voters may take the reserve, which they need for deletes.
+  if (const proto::ShardConfiguration& configuration = replica_->get_configuration();
+      !message.append_request().entries().empty() && message.epoch() <= configuration.epoch()) {
+    const proto::ShardMember* member = find_member(configuration.members(), environment_.options.name);
+    if (member != nullptr && !member->is_voter() && is_disk_full(environment_.options.get_resources())) {
+      environment_.options.on_snapshot_shortage(shard_);
+      return;
+    }
+  }
+  replica_->receive_message(sender_node, std::move(message));
+  schedule_actions();
 }
 
 void ReplicaDriver::on_timer() {

@@ -80,6 +80,46 @@ def test_snapshot_waits_for_disk_space(start_cluster):
     assert "taking all replicas out" not in cluster.read_log("node-2")
 
 
+def test_new_replica_replays_no_log_into_the_reserve(start_cluster):
+    cluster = start_cluster(shards=1, nodes=4, gateways=1, controllers=1)
+    ids = write_passages(cluster, "old")
+    with DiskFaults(cluster, "node-3") as faults:
+        faults.set_rule("sync", ".log")
+        cluster.run_command("nodes", "drain", "node-0")
+        cluster.wait_for_state(
+            lambda state: any(replica["node"] == "node-3" for replica in state["shards"][0]["replicas"]),
+            "node-3 gets a replica",
+        )
+        cluster.kill_processes("node-3")
+        fill_disk(faults)
+        assert send_put(cluster).status == 200
+        faults.start_process()
+        wait_for_shortage(cluster, "node-3 lacks the disk space to receive shard 0")
+    cluster.run_command("nodes", "drain", "node-0", "--wait")
+    assert_passage_ids(cluster, ids | {"new"})
+
+
+def test_copy_of_a_split_waits_for_disk_space(start_cluster):
+    cluster = start_cluster(shards=1, nodes=3, gateways=1, controllers=1)
+    ids = write_passages(cluster, "old")
+    with DiskFaults(cluster, "node-2") as faults:
+        # Only the children write vectors. The parent is not sealed while one of their replicas is blocked.
+        faults.set_rule("pwrite", ".vectors")
+        cluster.run_command("shards", "split", "--to", 2)
+        faults.wait_for_match()
+        cluster.kill_processes("node-0", "node-1", "node-2")
+        fill_disk(faults)
+        faults.start_process()
+        wait_for_shortage(cluster, "the disk of node-2 is full")
+        cluster.start_processes("node-0", "node-1")
+        cluster.wait_for_state(
+            lambda state: "it waits for disk space" in state["split"]["waiting_for"], "the copy waits"
+        )
+        cluster.client.delete_passage(ids.pop())
+    cluster.run_command("shards", "split", "--to", 2, "--wait")
+    assert_passage_ids(cluster, ids)
+
+
 def test_update_starts_on_no_shard_while_one_is_full(start_cluster):
     cluster = start_cluster(shards=2, replicas=1, nodes=2, gateways=1, controllers=1)
     client = cluster.client

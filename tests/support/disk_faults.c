@@ -58,6 +58,8 @@ INTERCEPT("read", ssize_t, preadv2,
           (int descriptor, const struct iovec* parts, int count, off_t offset, int flags), descriptor, parts,
           count, offset, flags)
 INTERCEPT("write", ssize_t, write, (int descriptor, const void* data, size_t size), descriptor, data, size)
+INTERCEPT("pwrite", ssize_t, pwrite, (int descriptor, const void* data, size_t size, off_t offset),
+          descriptor, data, size, offset)
 INTERCEPT("sync", int, fsync, (int descriptor), descriptor)
 INTERCEPT("sync", int, fdatasync, (int descriptor), descriptor)
 

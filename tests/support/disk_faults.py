@@ -38,7 +38,7 @@ class DiskFaults:
             self._cluster.start_processes(self._name)
 
     def set_rule(self, operation, name_part, error_number=0, is_one_shot=False):
-        """Replace the rule. Each "read", "write" or "sync" of a file with name_part in its name then fails with
+        """Replace the rule. Each "read", "write", "pwrite" or "sync" of a file with name_part in its name then fails with
         error_number. Without error_number, it blocks until the rule changes. With "space", such a directory
         reports no free space, and with "reserve" a sixteenth of 1 GiB. With is_one_shot, the first match clears the rule.
         """

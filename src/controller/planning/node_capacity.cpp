@@ -52,6 +52,72 @@ Footprint estimate_growth(const ShardState& shard, const std::string& node, cons
   return {replica->is_indexing() ? scale_bytes(footprint.disk_bytes, kWordIndexShare) : 0, 0};
 }
 
+uint64_t count_hosted_passages(const MemberState& state) {
+  uint64_t passage_count = 0;
+  for (const auto& [shard, status] : state.replicas) {
+    passage_count += status.passage_count();
+  }
+  return passage_count;
+}
+
+// Returns the disk space that the node lacks to finish the copies of its splits. A started split cannot be
+// cancelled, and frees its parent only at its end. It was admitted with twice the reserve left, and its copy
+// pauses at the reserve, so the limit lies between those.
+int64_t compute_copy_shortage_bytes(const ShardMap& map, const MemberState& state) {
+  const SplitCounts& counts = map.get_split_counts();
+  const auto parents = std::ranges::subrange(state.replicas.lower_bound(ShardId{counts.switched}),
+                                             state.replicas.lower_bound(ShardId{counts.started}));
+  if (parents.empty()) {
+    return 0;
+  }
+  uint64_t uncopied_count = 0;
+  for (const auto& [parent, status] : parents) {
+    uint64_t copied_count = 0;
+    for (const ShardId child : map.get_children(parent)) {
+      const auto replica = state.replicas.find(child);
+      copied_count += replica == state.replicas.end() ? 0 : replica->second.passage_count();
+    }
+    uncopied_count += status.passage_count() - std::min(status.passage_count(), copied_count);
+  }
+  const double share = static_cast<double>(uncopied_count) /
+                       static_cast<double>(std::max<uint64_t>(1, count_hosted_passages(state)));
+  const int64_t available_bytes =
+      compute_room(state.resources).disk_bytes +
+      static_cast<int64_t>(compute_disk_reserve_bytes(state.resources.disk_size_bytes()) / 2);
+  return std::max<int64_t>(0, scale_bytes(state.resources.replica_file_bytes(), share) - available_bytes);
+}
+
+// Returns the nodes without space for more writes on which the majority of some shard depends. Any other node
+// is evicted when its disk fails, and the writes continue.
+std::set<std::string_view> find_required_full_nodes(const ClusterModel& model) {
+  std::set<std::string_view> full_nodes;
+  for (const auto& [name, state] : model.members) {
+    if (has_resources(state) &&
+        (is_disk_full(state.resources) || compute_copy_shortage_bytes(model.shard_map, state) > 0)) {
+      full_nodes.insert(name);
+    }
+  }
+  std::set<std::string_view> required_nodes;
+  for (const ShardState& shard : model.shards) {
+    if (full_nodes.empty() || model.shard_map.is_pending_child(shard.get_id())) {
+      continue;
+    }
+    std::vector<std::string_view> full_replicas;
+    size_t other_count = 0;
+    for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
+      if (replica.is_serving() && full_nodes.contains(replica.node())) {
+        full_replicas.emplace_back(replica.node());
+      } else if (replica.is_serving()) {
+        ++other_count;
+      }
+    }
+    if (other_count < shard.route.majority()) {
+      required_nodes.insert(full_replicas.begin(), full_replicas.end());
+    }
+  }
+  return required_nodes;
+}
+
 }  // namespace
 
 NodeCapacity::NodeCapacity(const ClusterModel& model) : model_(model), footprints_(model.shards.size()) {
@@ -61,10 +127,7 @@ NodeCapacity::NodeCapacity(const ClusterModel& model) : model_(model), footprint
       continue;
     }
     rooms_[name] = compute_room(state.resources);
-    uint64_t passage_count = 0;
-    for (const auto& [shard, status] : state.replicas) {
-      passage_count += status.passage_count();
-    }
+    const uint64_t passage_count = count_hosted_passages(state);
     for (const auto& [shard, status] : state.replicas) {
       const double share = static_cast<double>(status.passage_count()) /
                            static_cast<double>(std::max<uint64_t>(1, passage_count));
@@ -179,23 +242,19 @@ std::string format_footprint(const Footprint& footprint) {
 }
 
 std::set<ShardId> track_full_disks(ClusterModel& model) {
-  std::set<std::string_view> full_nodes;
-  for (const auto& [name, state] : model.members) {
-    if (has_resources(state) && is_disk_full(state.resources)) {
-      full_nodes.insert(name);
-    }
-  }
+  const std::set<std::string_view> required_full_nodes = find_required_full_nodes(model);
   std::set<ShardId> changed_shards;
   for (ShardState& shard : model.shards) {
-    size_t full_count = 0;
-    size_t other_count = 0;
-    for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
-      if (replica.is_serving()) {
-        ++(full_nodes.contains(replica.node()) ? full_count : other_count);
+    const bool is_copy = model.shard_map.is_pending_child(shard.get_id());
+    const bool is_full = std::ranges::any_of(shard.route.replicas(), [&](const proto::ReplicaRoute& replica) {
+      if (!is_copy) {
+        return required_full_nodes.contains(replica.node());
       }
-    }
-    // A node that the shard can spare is evicted when its disk fails, and the writes continue.
-    const bool is_full = full_count > 0 && other_count < shard.route.majority();
+      // No client waits for a copy, so it fills no node.
+      const auto member = model.members.find(replica.node());
+      return member != model.members.end() && has_resources(member->second) &&
+             is_disk_full(member->second.resources);
+    });
     if (std::exchange(shard.is_disk_full, is_full) != is_full) {
       changed_shards.insert(shard.get_id());
     }
@@ -205,9 +264,13 @@ std::set<ShardId> track_full_disks(ClusterModel& model) {
 
 std::vector<std::string> list_node_shortages(const ClusterModel& model) {
   std::vector<std::string> shortages;
-  if (const auto count = std::ranges::count_if(model.shards, &ShardState::is_disk_full); count > 0) {
+  size_t full_shard_count = 0;
+  for (const ShardState& shard : model.shards) {
+    full_shard_count += shard.is_disk_full && !model.shard_map.is_pending_child(shard.get_id()) ? 1 : 0;
+  }
+  if (full_shard_count > 0) {
     shortages.push_back(
-        fmt::format("{} shards refuse writes other than deletes, because disks are full", count));
+        fmt::format("{} shards refuse writes other than deletes, because disks are full", full_shard_count));
   }
   for (const auto& [name, state] : model.members) {
     if (!has_resources(state)) {
@@ -219,6 +282,11 @@ std::vector<std::string> list_node_shortages(const ClusterModel& model) {
           fmt::format("the disk of {} is full: {} are free, and its reserve is {}", name,
                       format_byte_size(resources.disk_free_bytes()),
                       format_byte_size(compute_disk_reserve_bytes(resources.disk_size_bytes()))));
+    }
+    if (const int64_t shortage_bytes = compute_copy_shortage_bytes(model.shard_map, state);
+        shortage_bytes > 0) {
+      shortages.push_back(fmt::format("{} lacks {} of disk space for writes beside the copy of a split", name,
+                                      format_byte_size(shortage_bytes)));
     }
     if (const Footprint shortage{static_cast<int64_t>(get_upgrade_disk_shortage_bytes(resources)),
                                  static_cast<int64_t>(get_upgrade_memory_shortage_bytes(resources))};

@@ -39,7 +39,9 @@ class NodeCapacity {
 // Returns a text such as "12 MiB of disk space and 3.4 GiB of memory".
 std::string format_footprint(const Footprint& footprint);
 
-// Updates ShardState::is_disk_full, and returns the shards for which it has changed.
+// Updates ShardState::is_disk_full, and returns the shards for which it has changed. A shard is full if it
+// has a replica on a full node that some shard needs for its majority. For the copy of a split, any full node
+// counts.
 std::set<ShardId> track_full_disks(ClusterModel& model);
 
 // Returns a sentence for each kind of work that waits on some node for disk space or memory.

@@ -59,20 +59,35 @@ ShardCondition get_shard_condition(const ClusterModel& model, const NodeTable& n
   return condition;
 }
 
-// Returns the index in `input` of the next split's parent, if that lacks room, no running split will free
-// some, and no rebuild or drain needs the room first.
+// Returns the parent of a copy that waits for disk space, or of the next split, if that lacks room and no
+// running split will free some.
+std::optional<ShardId> find_parent_without_room(const ClusterModel& model, const NodeCapacity& capacity) {
+  const ShardMap& map = model.shard_map;
+  const SplitCounts& counts = map.get_split_counts();
+  for (uint32_t number = counts.switched; number < counts.started; ++number) {
+    if (std::ranges::any_of(map.get_children(ShardId{number}),
+                            [&](ShardId child) { return model.get_shard(child).is_disk_full; })) {
+      return ShardId{number};
+    }
+  }
+  const ShardId parent{counts.started};
+  return is_splitting(model) && !map.has_unfinished_split() && !capacity.check_split(parent)
+             ? std::optional(parent)
+             : std::nullopt;
+}
+
+// Returns the index of that parent in `input`, unless a rebuild or drain needs the room first.
 std::optional<size_t> find_blocked_split(const ClusterModel& model, const NodeCapacity& capacity,
                                          const MoveInput& input) {
-  const ShardId parent{model.shard_map.get_split_counts().started};
+  const std::optional<ShardId> parent = find_parent_without_room(model, capacity);
   const auto is_eligible = [&](NodeIndex node) { return input.nodes[node] == NodeCondition::kEligible; };
-  if (!is_splitting(model) || model.shard_map.has_unfinished_split() || capacity.check_split(parent) ||
-      !std::ranges::all_of(input.placement, [&](const ReplicaSet& replicas) {
+  if (!parent || !std::ranges::all_of(input.placement, [&](const ReplicaSet& replicas) {
         return std::ranges::all_of(replicas, is_eligible);
       })) {
     return std::nullopt;
   }
   const std::span<const ShardId> shards = model.shard_map.get_shards();
-  return std::ranges::find(shards, parent) - shards.begin();
+  return std::ranges::find(shards, *parent) - shards.begin();
 }
 
 // Returns a move of the parent's replica from a node that lacks room for its children to one with room for
@@ -146,8 +161,11 @@ Decision ReplicaMovePlanner::plan_replica_moves(const ClusterModel& model) {
   const std::optional<size_t> blocked_parent = find_blocked_split(model, capacity, input);
   if (blocked_parent) {
     // Balancing must neither take the room that the split waits for, nor undo a move of its parent.
-    for (const NodeIndex node : input.placement[*blocked_parent]) {
-      input.rooms[node] -= input.shards[*blocked_parent].footprint;
+    // The rooms already exclude the children of a started split.
+    if (!model.shard_map.has_unfinished_split()) {
+      for (const NodeIndex node : input.placement[*blocked_parent]) {
+        input.rooms[node] -= input.shards[*blocked_parent].footprint;
+      }
     }
     input.shards[*blocked_parent].is_converged = false;
   }

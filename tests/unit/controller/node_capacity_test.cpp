@@ -34,10 +34,15 @@ class NodeCapacityTest : public testing::Test {
 
   void report_resources(const std::string& node) {
     cluster_.members[node].edit_report = [this, node](proto::MemberReport& report) {
+      uint64_t replica_count = 0;
       for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
-        status.set_passage_count(1000);
+        const bool is_empty_child = are_children_empty_ && status.log().shard() >= 12;
+        status.set_passage_count(is_empty_child ? 0 : 1000);
+        replica_count += is_empty_child ? 0 : 1;
+        if (is_empty_child && status.has_split()) {
+          status.mutable_split()->set_stage(proto::SPLIT_COPYING);
+        }
       }
-      const uint64_t replica_count = report.replicas_size();
       proto::NodeResources& resources = *report.mutable_resources();
       resources.set_disk_size_bytes(sizes_[node].disk_gib * kGibibyte);
       resources.set_replica_file_bytes(2 * kGibibyte * replica_count);
@@ -71,6 +76,17 @@ class NodeCapacityTest : public testing::Test {
     return cluster_.run_command(plan_upgrade_start, target);
   }
 
+  void start_unfinished_split() {
+    are_children_empty_ = true;
+    ASSERT_EQ(cluster_.run_command(plan_split_target, 13U), "");
+    cluster_.run_for(std::chrono::seconds(2));
+  }
+
+  bool is_shard_full(uint32_t shard) const {
+    return cluster_.coordinator->get_model().get_shard(ShardId{shard}).is_disk_full;
+  }
+
+  bool are_children_empty_ = false;
   std::map<std::string, NodeSize> sizes_;
   CoordinatorHarness cluster_{12, 3, 4, {.rebuild_timeout = std::chrono::seconds(2)}};
 };
@@ -185,6 +201,42 @@ TEST_F(NodeCapacityTest, refuses_writes_only_while_no_majority_has_space) {
   EXPECT_EQ(count_full_shards(), 9);
   resize_nodes({});
   EXPECT_EQ(count_full_shards(), 0);
+}
+
+TEST_F(NodeCapacityTest, no_shard_writes_to_a_full_node_that_another_shard_needs) {
+  sizes_["node-0"].disk_gib = sizes_["node-1"].disk_gib = 18;
+  cluster_.run_for(std::chrono::seconds(1));
+  // Half of the shards have only one of the two nodes.
+  EXPECT_THAT(cluster_.coordinator->list_shortages(), Contains(HasSubstr("12 shards refuse writes")));
+}
+
+TEST_F(NodeCapacityTest, writes_leave_the_space_that_a_started_split_needs) {
+  start_unfinished_split();
+  resize_nodes({.disk_gib = 22});
+  EXPECT_FALSE(is_shard_full(0));
+  resize_nodes({.disk_gib = 21});
+  EXPECT_TRUE(is_shard_full(0));
+  EXPECT_FALSE(is_shard_full(12));
+  EXPECT_THAT(cluster_.coordinator->list_shortages(),
+              Contains(HasSubstr("lacks 320 MiB of disk space for writes beside the copy of a split")));
+}
+
+TEST_F(NodeCapacityTest, copy_pauses_for_one_full_node_and_moves_to_an_added_one) {
+  start_unfinished_split();
+  const std::string full_node = cluster_.get_route(0).primary();
+  for (auto& [node, size] : sizes_) {
+    size.disk_gib = node == full_node ? 18 : 22;
+  }
+  cluster_.run_for(std::chrono::seconds(1));
+  EXPECT_FALSE(is_shard_full(0));
+  EXPECT_TRUE(is_shard_full(12));
+  cluster_.start_member("node-4");
+  report_resources("node-4");
+  cluster_.run_for(std::chrono::seconds(60));
+  EXPECT_FALSE(is_shard_full(12));
+  const size_t transaction_count = cluster_.transaction_count;
+  cluster_.run_for(std::chrono::seconds(20));
+  EXPECT_EQ(cluster_.transaction_count, transaction_count);
 }
 
 }  // namespace
