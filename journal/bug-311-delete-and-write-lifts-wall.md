@@ -20,13 +20,15 @@ A file with other bytes is exempt. The first version refused it too, which broke
 A delete from before the first wall on a field, or from before the upgrade from 0.3.0 was finalized, has left no hash of that field. Since 0.3.0, each delete leaves the hash of all metadata, so a
 `strict` put, which `load` sends, must then repeat that. The rejected option above thus applies only where nothing better is known, and not to other clients.
 
-**What remains** are the deletes from before a restore, or before 0.3.0. Take two histories: a passage is exported, walled and deleted, or it never exists. A backup holds only passages, so both give the same
-backup and the same restored cluster. The export's line then equals that of a new passage, which must load. No rule can refuse one and accept the other, unless the line records a file, and those are refused.
-Backups could carry the hashes from now on, which is a new format and helps no existing backup. Refusing every new passage of a file that looks like an export would make `--allow-wall-removal` the
-normal way to load one, and that flag turns off all other checks.
+A cluster does not know the deletes from before a restore, or before 0.3.0. `load` therefore marks the lines of a file that a backup's manifest lists, and the shard refuses one whose ID it neither has
+nor has deleted. An export of the cluster itself has no such line, so the flag is needed only for another cluster's, as with `restore --only-missing`. Backups could carry the hashes instead, which is a
+new format and helps no existing backup.
+
+**What remains** are such lines without a manifest. Take two histories: a passage is listed, walled and deleted, or it never exists. A backup holds only passages, so both give the same
+backup and the same restored cluster. The line then equals that of a new passage, which must load. No rule can refuse one and accept the other, unless the line records a file, and those are refused.
 
 **Cost.** A later request that gives a deleted ID another value in a wall's field gets a 409, even if no wall hid the old one. Someone with a disk can test a
 guess of one field alone. Only clusters with walls do the extra work. With one wall, 2 shards and 3 cores of a busy machine, 40,000 bulk deletes of plain
 passages took 1.30 to 1.70 s instead of 0.89 to 1.44 s, and as many new puts 0.82 to 0.93 s instead of 0.66 to 1.09 s (four alternating runs each).
 
-**Tests.** `tests/security/test_wall_lifting.py`, and `test_export_revives_no_passage_that_was_deleted_before_its_wall`.
+**Tests.** `tests/security/test_wall_lifting.py`, `tests/backup/test_export_after_restore.py`, and `test_export_revives_no_passage_that_was_deleted_before_its_wall`.

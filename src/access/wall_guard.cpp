@@ -281,7 +281,8 @@ Error make_wall_removal_error(std::string_view field) {
             fmt::format("metadata omits or changes a field by which a wall may hide the stored passage or "
                         "the deleted one with this ID, or the "
                         "document has another version of its file or none, so this one may be behind a wall "
-                        "under another ID: repeat the stored value, load the file itself, or {}",
+                        "under another ID, or it is from an export and this cluster has never had it: repeat "
+                        "the stored value, load the file itself, or {}",
                         kAdvice)};
   }
   return {

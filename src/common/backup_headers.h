@@ -22,6 +22,9 @@ inline constexpr std::string_view kIncompleteDocumentsHeader = "Driftless-Incomp
 // Marks a bulk write as that of a restore. See proto::RestoreState::attempt_id.
 inline constexpr std::string_view kRestoreAttemptHeader = "Driftless-Restore-Attempt";
 
+// With any value, the lines of a bulk write are from an export. See proto::WallProtection::is_export.
+inline constexpr std::string_view kExportLinesHeader = "Driftless-Export-Lines";
+
 // Identifies a document in a backup's manifest.
 inline std::string compute_document_digest(std::string_view document_id) {
   return encode_hex(compute_sha256(document_id).substr(0, 16));

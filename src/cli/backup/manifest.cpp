@@ -163,15 +163,15 @@ Result<BackupManifest> verify_backup(const std::filesystem::path& directory) {
   return manifest;
 }
 
-std::set<std::string> read_incomplete_documents(const std::filesystem::path& passage_file) {
+std::optional<BackupManifest> find_file_manifest(const std::filesystem::path& passage_file) {
   Result<BackupManifest> manifest =
       read_file(passage_file.parent_path() / kManifestName).and_then(parse_manifest);
   const auto has_name = [&](const BackupFile& file) {
     return file.name == passage_file.filename() || file.name == passage_file.filename().string() + ".gz";
   };
   return manifest && std::ranges::any_of(manifest->passage_files, has_name)
-             ? std::move(manifest->incomplete_documents)
-             : std::set<std::string>();
+             ? std::optional(std::move(*manifest))
+             : std::nullopt;
 }
 
 }  // namespace driftless

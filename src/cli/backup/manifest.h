@@ -53,8 +53,7 @@ struct BackupManifest {
 // Reads the manifest, and checks the checksums of it and of every file that it lists.
 [[nodiscard]] Result<BackupManifest> verify_backup(const std::filesystem::path& directory);
 
-// Returns the incomplete_documents of the backup to which passage_file belongs. It is empty for any other
-// file.
-std::set<std::string> read_incomplete_documents(const std::filesystem::path& passage_file);
+// Returns the manifest of the backup to which passage_file belongs, or nothing for any other file.
+std::optional<BackupManifest> find_file_manifest(const std::filesystem::path& passage_file);
 
 }  // namespace driftless

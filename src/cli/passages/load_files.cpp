@@ -31,12 +31,17 @@ Status check_file_format(std::string_view file, std::string_view line, uint64_t 
   return {};
 }
 
-HttpHeaders make_request_headers(const FileLoadOptions& options) {
+HttpHeaders make_request_headers(const FileLoadOptions& options, const InputFiles& inputs) {
   HttpHeaders headers{{std::string(kDateOrderHeader), options.date_order},
                       {std::string(kWallRemovalHeader), options.may_remove_walls ? "allow" : "strict"},
                       {std::string(kSourceChangeHeader), options.allows_source_change ? "allow" : "refuse"}};
   if (options.is_sync) {
     headers.emplace_back(kLaterWallsHeader, "keep");
+  }
+  if (!options.is_restore && std::ranges::any_of(inputs.files, [](const InputFile& file) {
+        return file.is_json_lines && find_file_manifest(file.path);
+      })) {
+    headers.emplace_back(kExportLinesHeader, "true");
   }
   std::ranges::copy(options.extra_headers, std::back_inserter(headers));
   return headers;
@@ -71,8 +76,9 @@ class FileLoader {
         options_(options),
         inputs_(inputs),
         report_(options.has_documents ? "documents" : "lines", sum_file_sizes(inputs)),
-        sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk", make_request_headers(options),
-                options.concurrency, std::bind_front(&FileLoader::report_rejection, this)) {}
+        sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk",
+                make_request_headers(options, inputs), options.concurrency,
+                std::bind_front(&FileLoader::report_rejection, this)) {}
 
   Status load_all_files(const InputLister& list_inputs) {
     if (options_.is_sync) {
@@ -141,7 +147,8 @@ class FileLoader {
                                .is_restore = options_.is_restore};
     // A restore marks these documents instead.
     const std::set<std::string> incomplete_documents =
-        options_.is_restore ? std::set<std::string>() : read_incomplete_documents(file);
+        options_.is_restore ? std::set<std::string>()
+                            : find_file_manifest(file).value_or(BackupManifest()).incomplete_documents;
     const auto add_line = [&](const InputLine& line) -> Status {
       report_.count_submission(sender_, line.file_offset);
       const BulkSender::LineLocation location{file, line.number};

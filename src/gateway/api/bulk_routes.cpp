@@ -59,6 +59,18 @@ Result<BulkPlan> add_restore_attempt(const ApiRequest& request, BulkPlan plan) {
   return plan;
 }
 
+BulkPlan mark_export_lines(const ApiRequest& request, BulkPlan plan) {
+  const bool is_export = !find_header(request.http.headers, kExportLinesHeader).empty();
+  for (std::vector<BulkBatch>& batches : plan.batches) {
+    for (BulkBatch& planned : batches) {
+      if (is_export && planned.batch.wall_protection().tracks_deletions()) {
+        planned.batch.mutable_wall_protection()->set_is_export(true);
+      }
+    }
+  }
+  return plan;
+}
+
 Result<BulkPlan> plan_request(const GatewayContext& context, const ApiRequest& request) {
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
   DRIFTLESS_RETURN_IF_ERROR(topology);
@@ -68,6 +80,7 @@ Result<BulkPlan> plan_request(const GatewayContext& context, const ApiRequest& r
         return plan_bulk(request.http.body, (*topology)->shard_map, origin,
                          /*is_restore=*/!find_header(request.http.headers, kRestoreAttemptHeader).empty());
       })
+      .map(std::bind_front(mark_export_lines, std::cref(request)))
       .and_then(std::bind_front(add_restore_attempt, std::cref(request)));
 }
 

@@ -173,6 +173,10 @@ Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<co
   return {};
 }
 
+Result<bool> was_passage_deleted(const Tables& tables, ShardId shard, std::string_view passage_id) {
+  return read_deleted_hash(tables, shard, passage_id).map([](uint64_t hash) { return hash != 0; });
+}
+
 Result<bool> was_deleted_with_other_metadata(const Tables& tables, ShardId shard, std::string_view passage_id,
                                              std::string_view metadata) {
   return read_deleted_hash(tables, shard, passage_id).map([&](uint64_t hash) {

@@ -19,6 +19,9 @@ namespace driftless {
                                              std::span<const PassageChange> changes,
                                              bool separates_plain_passages, RowBatch& batch);
 
+[[nodiscard]] Result<bool> was_passage_deleted(const Tables& tables, ShardId shard,
+                                               std::string_view passage_id);
+
 // Returns whether the last deletion of the passage has removed other metadata than this.
 [[nodiscard]] Result<bool> was_deleted_with_other_metadata(const Tables& tables, ShardId shard,
                                                            std::string_view passage_id,

@@ -410,6 +410,13 @@ Result<std::optional<Version>> WriteApplier::check_creation(int index, bool has_
     return std::nullopt;
   }
   const proto::Mutation& put = write_.mutations(index);
+  if (write_.wall_protection().is_export() && !has_stored_document && !last_changes_.contains(put.id())) {
+    const Result<bool> is_known = was_passage_deleted(tables_, shard_, put.id());
+    DRIFTLESS_RETURN_IF_ERROR(is_known);
+    if (!*is_known) {
+      return kWallFieldOmittedVersion;
+    }
+  }
   Result<std::string> record = deleted_wall_rows_.find_passage_record(put.id());
   // A passage that is added to a deleted document stays behind the document's walls.
   if (const std::optional<PassageLocation> location = parse_passage_id(put.id());
