@@ -7,6 +7,7 @@
 #include "common/limits.h"
 #include "query/comparison.h"
 #include "query/filter_binding.h"
+#include "query/number_strings.h"
 #include "query/restriction.h"
 #include "schema/document_attributes.h"
 
@@ -201,7 +202,14 @@ class FilterBuilder {
       return {};
     }
     return compare_with_bounds(field, context.type, bounds).and_then([&](Comparison comparison) {
-      add_condition(context, std::move(comparison), /*is_negated=*/false);
+      Intervals number_strings;
+      if (context.skips_undecided && !context.is_wall && context.type.get_kind() == FieldKind::kUndeclared) {
+        NumberStrings strings = compare_number_strings(comparison, bounds);
+        number_strings = subtract_intervals(merge_intervals(std::move(strings.accepted)),
+                                            merge_intervals(std::move(strings.ambiguous)));
+      }
+      add_condition(context, std::move(comparison), /*is_negated=*/false, TextMatch::kCanonical,
+                    std::move(number_strings));
       return count_values(1);
     });
   }
@@ -234,14 +242,18 @@ class FilterBuilder {
     return count_values(1);
   }
 
-  void add_condition(ConditionContext& context, Comparison comparison, bool is_negated,
-                     TextMatch match = TextMatch::kCanonical) {
+  // number_strings are undecided values that match under kSkipOperator.
+  void add_condition(ConditionContext& context, Comparison comparison, bool is_negated, TextMatch match,
+                     Intervals number_strings = {}) {
     // Whether more intervals make the filter accept fewer passages, or a hiding one cover more.
     const bool do_intervals_exclude = is_negated != context.accepts_undecided;
     if (context.skips_undecided) {
       Intervals undecided = std::exchange(comparison.undecided, {});
       append_intervals(comparison.accepted, do_intervals_exclude ? std::move(undecided) : Intervals());
     }
+    append_intervals(
+        ambiguous_matches_ == AmbiguousMatches::kSkippable ? comparison.accepted : comparison.undecided,
+        std::move(number_strings));
     const AttributeInterval& fields = context.get_equal_fields(match);
     const DocumentValues values = !context.is_wall                             ? DocumentValues::kId
                                   : context.is_widened && do_intervals_exclude ? DocumentValues::kBoth

@@ -28,7 +28,8 @@ inline constexpr std::string_view kAnySpellingOperator = "any_of_folded";
 // Like exists, for all spellings of the field's name. Only parse_filter_text accepts it.
 inline constexpr std::string_view kFoldedExistenceOperator = "exists_folded";
 
-// The options of a condition. With the first, a passage does not match if its value is undecided.
+// The options of a condition. With the first, a passage does not match if its value is undecided, except as
+// in number_strings.h.
 inline constexpr std::string_view kSkipOperator = "skip_unreadable";
 inline constexpr std::string_view kTypeOption = "type";
 inline constexpr std::string_view kFormatOption = "format";
@@ -81,8 +82,9 @@ boost::json::value widen_wall_conditions(boost::json::value filter);
 // field, drops conditions that others imply, and enforces the limits on values and conditions.
 [[nodiscard]] Result<Filter> parse_filter(const boost::json::value& value);
 
-// Whether kSkipOperator leaves out a value that matches under only one reading of a bound. In a log entry of
-// cluster version 1 it matches, and a request fails on it.
+// Whether kSkipOperator leaves out a value that matches under only one reading of a bound, and compares the
+// strings that spell numbers. In a log entry of cluster version 1 only the former matches, and a request
+// fails on both.
 enum class AmbiguousMatches : uint8_t { kSkippable, kKept };
 
 // Parses JSON text, which is how filters travel between processes. Empty text accepts all. It enforces no

@@ -29,6 +29,13 @@ boost::json::value find_value(const FieldAttributes& field, const std::string& a
   return type == kShortYearDate ? boost::json::value() : decode_attribute(attribute);
 }
 
+bool has_number_string(const FieldAttributes& field) {
+  return std::ranges::any_of(field.attributes, [](const std::string& attribute) {
+    return attribute.starts_with(to_underlying(kNumberString)) ||
+           attribute.starts_with(to_underlying(kNumberText));
+  });
+}
+
 std::string explain_value(const Condition& condition, const FieldAttributes& field,
                           const std::string& attribute) {
   const auto type = static_cast<AttributeType>(attribute.front());
@@ -81,7 +88,9 @@ Status check_condition_is_decided(const Condition& condition, std::string_view i
         const std::string remedy =
             condition.matches_attribute(attribute)
                 ? "If the bounds are amounts, write them with a decimal point, such as 1000.0"
-                : fmt::format("To leave out such passages, set {} (--skip-unreadable)", kSkipOperator);
+                : fmt::format("To leave out such passages{}, set {} (--skip-unreadable)",
+                              has_number_string(field) ? ", unless a range matches them as numbers" : "",
+                              kSkipOperator);
         return make_error(ErrorCode::kInvalidArgument,
                           "the filter on {0} meets passage \"{1}\", whose {0} is {2}. {3}",
                           abbreviate_text(get_field_name(field.field), 80), id,

@@ -29,6 +29,8 @@ void append_amounts(std::vector<std::string>& attributes, const Scalar& value) {
   }
   if (amount->is_ambiguous()) {
     attributes.push_back(make_number_attribute(AttributeType::kCommaAmount, amount->with_decimal_comma));
+  } else if (value.number) {
+    attributes.push_back(make_number_attribute(AttributeType::kNumberText, *value.number));
   }
 }
 

@@ -175,7 +175,7 @@ boost::json::value decode_attribute(std::string_view attribute) {
   if (type >= kDateText) {
     return boost::json::value(get_attribute_text(attribute));
   }
-  if (type < kDay || type >= kFourDigitNumber) {
+  if (type < kDay || type >= kNumberText) {
     const std::string digits = format_decimal(read_sort_key(attribute.substr(1)));
     return type == kNumberString ? boost::json::value(digits)
                                  : parse_json(digits).value_or(boost::json::value());

@@ -29,6 +29,7 @@ enum class AttributeType : char {
   kMonthFirstMonth = 'i',
   kYearFirstMonth = 'j',
   kShortYearDate = 'k',  // Only this byte. See has_short_year().
+  kNumberText = 'l',     // Beside a kAmount whose text is a JSON number, such as "12.50".
   // A value has one of the others, except that YYYY-MM-DD has only its kDay.
   kFourDigitNumber = 'm',  // A JSON number that is an integer from 1000 to 9999.
   kNumber = 'n',           // Any other JSON number.

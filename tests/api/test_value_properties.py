@@ -266,6 +266,10 @@ def is_in_range(start, bounds):
     )
 
 
+def is_number_string(value):
+    return isinstance(value, str) and value.replace(".", "", 1).isdigit()
+
+
 def list_indexes(client, condition):
     return {passage["metadata"]["index"] for passage in client.list_passages(condition)}
 
@@ -304,6 +308,9 @@ def test_a_list_matches_a_range_if_one_element_does(cluster, admin, seed):
             "allow": {field: format_bounds(bounds)},
         }
         reader = connect(cluster, admin.send_request("POST", "/v1/keys", definition).expect_json()["secret"])
+        # A wall compares no string as a number.
+        shown_elements = {each for each in matching_elements if not is_number_string(each)}
+        expected = {index for index, values in enumerate(lists) if shown_elements.intersection(values)}
         assert reader.count_passages({field: {"exists": True}}) == len(expected), condition
         hits = reader.search("clause", k=100, filter={"index": {"lt": 99.5}})["hits"]
         assert {hit["metadata"]["index"] for hit in hits} == expected & set(range(100)), condition

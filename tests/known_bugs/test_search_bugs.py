@@ -8,28 +8,6 @@ from support.recovery import set_argument
 pytestmark = pytest.mark.xdist_group("search_bugs")
 
 
-def write_values(client, field, values):
-    """Store one passage for each value. The first is the best hit for the query `rent`."""
-    client.load_passages(
-        [
-            {
-                "id": f"{field}-{index}",
-                "text": "Rent" + " is due on notice" * index,
-                "metadata": {field: value},
-            }
-            for index, value in enumerate(values)
-        ]
-    )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 120: numeric strings count as unreadable")
-def test_skip_unreadable_keeps_numeric_strings(shared_cluster):
-    write_values(shared_cluster.client, "fee", ["12.50", 20, "3.00"])
-    body = {"filter": {"fee": {"gte": 10, "skip_unreadable": True}}}
-    response = shared_cluster.client.send_request("POST", "/v1/count", body)
-    assert response.status == 400 or response.expect_json()["count"] == 2
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 612: a stroke is not treated as an accent")
 def test_phrase_ignores_the_stroke_of_a_letter(shared_cluster):
     shared_cluster.client.put_passage("court", "The court in Łódź decides.")
