@@ -34,11 +34,13 @@ With the last rule the load stops earlier, the split ends, and its parent's spac
 The tester's script no longer reaches the limit, because a load now slows down during a split (bug 212). So a variant splits 650,000 passages (360 MiB) on three ext4 disks of 2 GiB,
 with a reserve of 127 MiB. Once the copy has started, a file takes all but the given space, and a load begins.
 
-| Free, MiB | Result |
-|---|---|
-| 580 | Writes were refused from 429 MiB on, and gets succeeded throughout. The split ended after 84 s. The least free space was 161 MiB. |
+| Free, MiB | Build | Result |
+|---|---|---|
+| 300 | Before | All disks reached 0 MiB within 32 s, and gets had 503s. |
+| 300 | After | The copy paused, and `status` said so. Gets and a delete succeeded. The least free space was 114 MiB. |
+| 580 | After | Writes were refused from 429 MiB on, and gets succeeded throughout. The split ended after 84 s. The least free space was 161 MiB. |
 
-The estimate of the copy was about 30 MiB too low, of the 64 MiB between the two limits.
+In the last run, the estimate of the copy was about 30 MiB too low, of the 64 MiB between the two limits.
 
 ## Cost
 

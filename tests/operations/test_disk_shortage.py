@@ -1,6 +1,7 @@
 """Work that does not fit on a node's disk is refused or waits, and the node stays in service."""
 
 import errno
+import itertools
 import shutil
 
 from support.disk_faults import DiskFaults
@@ -118,6 +119,23 @@ def test_copy_of_a_split_waits_for_disk_space(start_cluster):
         cluster.client.delete_passage(ids.pop())
     cluster.run_command("shards", "split", "--to", 2, "--wait")
     assert_passage_ids(cluster, ids)
+
+
+def test_deletes_shrink_the_vector_files_of_a_full_disk(start_cluster, sample_passages):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, controllers=1)
+    texts = itertools.cycle(passage["text"] for passage in sample_passages)
+    cluster.client.load_passages(
+        [{"id": f"p{index}", "text": next(texts), "metadata": {"n": index % 10}} for index in range(10_000)]
+    )
+    (path,) = cluster.get_data_directory("node-0").rglob("*.vectors3")
+    with DiskFaults(cluster, "node-0") as faults:
+        initial_block_count = path.stat().st_blocks
+        faults.set_rule("below-reserve", "a", errno.ENOSPC)  # Both the directory and the file have an "a".
+        wait_for_shortage(cluster, "1 shards refuse writes")
+        cluster.run_command("delete", "--filter", "n>0", "--confirm")
+        cluster.run_command("erase", "--wait")
+        wait_until(lambda: path.stat().st_blocks < initial_block_count / 3, "the vector file shrinks")
+    assert cluster.client.count_passages() == 1000
 
 
 def test_update_starts_on_no_shard_while_one_is_full(start_cluster):

@@ -71,6 +71,9 @@ int statvfs(const char* path, struct statvfs* file_system) {
   } else if (result == 0 && inject_fault("reserve", descriptor)) {
     file_system->f_blocks = (1 << 30) / file_system->f_frsize;
     file_system->f_bavail = file_system->f_blocks / 16;
+  } else if (result == 0 && inject_fault("below-reserve", descriptor)) {
+    file_system->f_blocks = (1 << 30) / file_system->f_frsize;
+    file_system->f_bavail = file_system->f_blocks / 20;
   }
   if (descriptor >= 0) {
     close(descriptor);

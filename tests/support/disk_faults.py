@@ -40,7 +40,8 @@ class DiskFaults:
     def set_rule(self, operation, name_part, error_number=0, is_one_shot=False):
         """Replace the rule. Each "read", "write", "pwrite" or "sync" of a file with name_part in its name then fails with
         error_number. Without error_number, it blocks until the rule changes. With "space", such a directory
-        reports no free space, and with "reserve" a sixteenth of 1 GiB. With is_one_shot, the first match clears the rule.
+        reports no free space, with "reserve" a sixteenth of 1 GiB, and with "below-reserve" a twentieth.
+        With is_one_shot, the first match clears the rule.
         """
         (self._directory / "next_rule").symlink_to(f"{operation} {name_part} {error_number} {is_one_shot:d}")
         (self._directory / "next_rule").replace(self._directory / "rule")

@@ -190,7 +190,7 @@ class TableShardStore final : public ShardStore, private TrackedStore {
 
   Status purge_superseded_versions() override {
     change_cache_.expire_entries();
-    for (const auto& [space, file] : tables_.find_scarce_free_bytes() ? VectorFiles() : get_vector_files()) {
+    for (const auto& [space, file] : get_vector_files()) {
       DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file->compact_if_fragmented()));
     }
     const MutexLock lock(maintenance_mutex_);

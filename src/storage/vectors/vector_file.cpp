@@ -6,6 +6,7 @@
 #include <bitset>
 #include <set>
 
+#include "common/files/disk_reserve.h"
 #include "common/hash.h"
 #include "storage/vectors/vector_record.h"
 
@@ -30,6 +31,10 @@ constexpr uint64_t kFileBytesPerFreedByte = 64;
 constexpr uint64_t kMaxZeroBytesFactor = 4;
 // A data file is compacted when it takes more than twice the size of its records, plus this.
 constexpr uint64_t kCompactionSlackBytes = uint64_t{256} << 10;
+// That is checked after a replacement, and once erasures have removed one part in this many of the file.
+constexpr uint64_t kAllocatedBytesPerErasedByte = 16;
+// A compaction that may not fit ends when the file has grown by one part in this many of the free space.
+constexpr uint64_t kFreeBytesPerGrowthByte = 8;
 // Writes wait for one step of a compaction, or of the clearing of gaps.
 constexpr size_t kGapsPerStep = 1024;
 constexpr Version kVersionsPerStep = 1024;
@@ -120,30 +125,48 @@ rocksdb::Status VectorFile::clear_unreferenced_data() {
 }
 
 rocksdb::Status VectorFile::compact_if_fragmented() {
-  if (const MutexLock lock(mutex_); !std::exchange(may_be_fragmented_, false)) {
+  MutexLock state_lock(mutex_);
+  const bool has_erasures =
+      erased_bytes_ != 0 && erased_bytes_ >= data_.get_allocated_bytes() / kAllocatedBytesPerErasedByte;
+  if (!std::exchange(may_be_fragmented_, false) && !has_erasures) {
     return {};
   }
+  erased_bytes_ = has_erasures ? 0 : erased_bytes_;
+  state_lock.unlock();
   std::vector<Extent> gaps;
   rocksdb::Status status = list_gaps(gaps);
   uint64_t record_bytes = data_.get_size();
   for (const Extent gap : gaps) {
     record_bytes -= gap.get_size();
   }
+  const uint64_t initial_bytes = data_.get_allocated_bytes();
   // On a file system that cannot free blocks, a compaction would only enlarge the file.
-  if (!status.ok() || gaps.empty() ||
-      data_.get_allocated_bytes() <= 2 * record_bytes + kCompactionSlackBytes ||
+  if (!status.ok() || gaps.empty() || initial_bytes <= 2 * record_bytes + kCompactionSlackBytes ||
       !data_.free_blocks(gaps.front())) {
     return status;
   }
-  // The old blocks may be freed only at the end.
-  if (std::error_code error; space(data_.get_path(), error).available < 2 * record_bytes || error) {
+  // Erasures keep the records in order, so each step frees more than it writes. After replacements, the old
+  // blocks may be freed only at the end.
+  std::error_code error;
+  const std::filesystem::space_info disk = space(data_.get_path(), error);
+  const bool has_room = disk.available >= 2 * record_bytes + compute_disk_reserve_bytes(disk.capacity);
+  if (error || (!has_room && !has_erasures)) {
     const MutexLock lock(mutex_);
     may_be_fragmented_ = true;
     return {};
   }
+  return move_records(has_room ? UINT64_MAX : initial_bytes + disk.available / kFreeBytesPerGrowthByte);
+}
+
+rocksdb::Status VectorFile::move_records(uint64_t max_allocated_bytes) {
+  rocksdb::Status status;
   const Version end = slots_.get_size() / sizeof(Slot) * kRecordVersionCount;
   for (Version version = 0; status.ok() && version < end; version += kVersionsPerStep) {
     const MutexLock lock(mutex_);
+    if (data_.get_allocated_bytes() > max_allocated_bytes) {
+      may_be_fragmented_ = true;
+      break;
+    }
     const bool has_other_replacements = may_be_fragmented_;
     std::vector<StoredVector> vectors;
     status = read_vectors({version, version + kVersionsPerStep}, vectors);
@@ -342,6 +365,7 @@ rocksdb::Status VectorFile::remove_erased_entries(uint64_t record_index) {
   status = status.ok() ? read_record(record_index, slots[0], old_record) : status;
   merge_record(record_index, old_record, {}, record);
   const Extent extent = slots[0].get_extent();
+  erased_bytes_ += extent.get_size() - record.size();
   slots[0] = Slot::locate_record(record_index, extent.begin, record);
   status = status.ok() ? data_.write_bytes(extent.begin, std::as_bytes(std::span(record))) : status;
   status = status.ok() ? data_.clear_extents({{Extent{extent.begin + record.size(), extent.end}}}) : status;

@@ -28,7 +28,7 @@ class VectorFile {
   rocksdb::Status open_files();
   // Durably clears the data that no slot locates, which a crash or a damaged slot has left behind.
   rocksdb::Status clear_unreferenced_data();
-  // Moves all records to the end of the data file if replaced records have left its blocks half empty.
+  // Moves all records to the end of the data file if replaced or erased ones have left its blocks half empty.
   rocksdb::Status compact_if_fragmented();
 
   // Replaces earlier vectors, and skips the versions that have been erased. Not durable until sync_files().
@@ -50,6 +50,8 @@ class VectorFile {
   rocksdb::Status read_slots(uint64_t begin_index, uint64_t end_index, std::vector<Slot>& slots) const;
   // Sets gaps to the ascending extents of the data file that no slot locates.
   rocksdb::Status list_gaps(std::vector<Extent>& gaps) const;
+  // Appends all records again, or stops once the data file takes more than max_allocated_bytes.
+  rocksdb::Status move_records(uint64_t max_allocated_bytes);
   // Like visit_vectors. Calls on_mismatch with the part of range in each record that fails its checksum.
   rocksdb::Status visit_records(VersionRange range, absl::FunctionRef<void(const StoredVector&)> visitor,
                                 absl::FunctionRef<void(VersionRange)> on_mismatch) const;
@@ -82,6 +84,8 @@ class VectorFile {
   std::map<uint64_t, uint64_t> zero_ranges_ GUARDED_BY(mutex_);
   uint64_t zero_bytes_ GUARDED_BY(mutex_) = 0;  // The sum of their sizes.
   bool may_be_fragmented_ GUARDED_BY(mutex_) = true;
+  // Since the last compaction that they have requested. Those of an earlier process are unknown.
+  uint64_t erased_bytes_ GUARDED_BY(mutex_) = UINT64_MAX / 2;
   // By version. A repair or a backfill may write from a view that is older than the purge. No view is older
   // than this object.
   std::vector<bool> are_erased_ GUARDED_BY(mutex_);

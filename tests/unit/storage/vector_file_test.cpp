@@ -98,6 +98,33 @@ TEST_F(VectorFileTest, compaction_bounds_the_size_and_hides_no_vector_from_reade
   check_vectors();
 }
 
+TEST_F(VectorFileTest, scattered_erasures_cause_a_compaction) {
+  constexpr size_t kVectorCount = 20000;
+  constexpr size_t kVectorBytes = 128;
+  std::vector<StoredVector> vectors;
+  std::vector<StoredVector> expected;
+  std::vector<Version> erased_versions;
+  for (Version version = 0; version < kVectorCount; ++version) {
+    vectors.push_back({version, kFirstSpace, EncodedVector(kVectorBytes, static_cast<char>(version | 1))});
+    if (version % 8 == 0) {
+      expected.push_back(vectors.back());
+    } else {
+      erased_versions.push_back(version);
+    }
+  }
+  ASSERT_TRUE(file->write_vectors(vectors).ok());
+  ASSERT_TRUE(file->compact_if_fragmented().ok());
+  ASSERT_TRUE(file->erase_vectors(erased_versions).ok());
+  ASSERT_TRUE(file->compact_if_fragmented().ok());
+  SparseFile data(data_path);
+  ASSERT_TRUE(data.open_file().ok());
+  EXPECT_LT(data.get_allocated_bytes(), kVectorCount * kVectorBytes / 4);
+  std::vector<StoredVector> actual;
+  const auto add_vector = [&](const StoredVector& vector) { actual.push_back(vector); };
+  ASSERT_TRUE(file->visit_vectors({0, kVectorCount}, add_vector).ok());
+  EXPECT_TRUE(actual == expected);
+}
+
 TEST_F(VectorFileTest, only_the_vectors_of_a_damaged_or_truncated_record_are_missing) {
   ASSERT_TRUE(file->write_vectors({{make_vector(40), make_vector(100)}}).ok());
   EXPECT_THAT(list_versions(), ElementsAre(28, 29, 30, 40, 90, 100));
