@@ -15,6 +15,7 @@
 #include "replication/batch_compression.h"
 #include "replication/batch_passages.h"
 #include "replication/document_field.h"
+#include "replication/full_disk_error.h"
 #include "replication/write_condition.h"
 #include "replication/write_sequencer.h"
 #include "rpc/stream.h"
@@ -29,6 +30,8 @@ constexpr milliseconds kMinRetryBackoff{5};
 constexpr milliseconds kMaxRetryBackoff{100};
 // A split refuses writes for some tens of milliseconds.
 constexpr milliseconds kMaxSplitRetryBackoff{20};
+// A retry with less time left could time out, and turn a certain refusal into an unknown outcome.
+constexpr milliseconds kMinRefusedRetryTimeout{1000};
 // How long the shard's later writes wait for this one. It doubles whenever the batch arrives too late.
 constexpr milliseconds kMinTicketHold{250};
 constexpr milliseconds kMaxTicketHold{4000};
@@ -185,11 +188,16 @@ class ShardWrite {
         context_.write_failures->record_success(shard_, ShardCallKind::kWrite);
         co_return reply;
       }
+      // Waiting does not free a disk.
+      if (is_full_disk_error(reply.error()) && !is_outcome_unknown_) {
+        co_return reply;
+      }
       cause = add_previous_failure(std::move(reply.error()), cause.message, deadline_);
       if (!is_retryable(cause.code) || has_lost_access_ || has_client_left(client_connection_)) {
         break;
       }
-      if (Clock::now() + backoff >= deadline_) {
+      const bool is_refused = cause.code == ErrorCode::kOverloaded && !is_outcome_unknown_;
+      if (Clock::now() + backoff + (is_refused ? kMinRefusedRetryTimeout : milliseconds()) >= deadline_) {
         cause = {cause.code == ErrorCode::kOverloaded ? cause.code : ErrorCode::kUnavailable,
                  fmt::format("shard {} did not acknowledge the write within {} s: {}", to_underlying(shard_),
                              kWriteTimeout.count(), cause.message)};

@@ -11,6 +11,7 @@
 #include "common/passages/document_limits.h"
 #include "node/changes/indexed_matches.h"
 #include "node/split_service.h"
+#include "replication/full_disk_error.h"
 #include "storage/changes/change_applier.h"
 #include "storage/changes/change_queue.h"
 

@@ -8,11 +8,6 @@
 
 namespace driftless {
 
-inline tl::unexpected<Error> make_full_disk_error(ShardId shard) {
-  return make_error(ErrorCode::kOverloaded, "the disks of shard {} are full, so it accepts only deletes",
-                    to_underlying(shard));
-}
-
 // Used on the loop's thread, except for stop().
 class ChangeService {
  public:
