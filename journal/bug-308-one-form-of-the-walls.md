@@ -20,6 +20,8 @@ they match, so a long count fails if such walls arrive faster than it runs. Four
 **Skipped states and dry runs.** The first fix let a node apply its latest walls if it had skipped the pinned state. It now builds the state after each revision when up to 16 walls
 arrive together. It rejects any state that it lacks, and the gateway repeats the read after 2 to 512 ms. A flag in the replies would have needed a new field in each kind of read.
 A dry run has one form of the walls in its filter, but was not checked afterwards. It now gets a 503 if a new wall excludes its caller, as does a refusal that quotes what the shards have read.
+Four clients read while four others changed one wall or distinct ones, about 25 times a second, and during a load of 20,000 walls. None of 10,740 reads failed or mixed two forms, in one run on two
+busy cores. The searches' medians were 5.7, 6.3 and 4.5 ms (before: 6.0, 6.8 and 3.7), and their p99 20, 19 and 40 ms (21, 23 and 31).
 
 **What remains.** A node of 0.3.0 applies its latest walls, and nothing tells the gateway so. A wall that is created and deleted within one read is not noticed.
 
