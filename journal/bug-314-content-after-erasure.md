@@ -36,4 +36,4 @@ An erasure scans the records once more, and reads the vectors of each group of 2
 
 `test_erasure_clears_a_vector_of_an_outdated_file`, and a case of `test_erasure_waits_for_a_foreign_file_and_keeps_it`. `test_erasure_leaves_no_hash_of_a_deleted_id` is expected to fail.
 
-The audit's search for erased tags had a false alarm: the suffixes in a dictionary's symbol table could spell a tag. It now searches only the symbols of a dictionary that it can parse.
+The audit's search for erased tags had a false alarm: the suffixes in a dictionary's symbol table could spell a tag. It now searches only the symbols of a dictionary that it can parse (`tests/audit/test_node_files.py`).
