@@ -8,6 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from driftless import AsyncClient, Client, SearchAnswer, UnavailableError
+from driftless.hedged_search import HedgedSearch
 
 ANSWER = {"hits": [], "space": "1", "took_ms": 1, "partial": False}
 ERROR = {"error": {"code": "unavailable", "message": "injected failure"}}
@@ -51,21 +52,32 @@ def test_retry_after_a_503_uses_a_new_connection():
         assert client.search("rent").hits == []
 
 
-def test_queued_requests_leave_a_paused_gateway_together(monkeypatch):
+@pytest.mark.parametrize(
+    ("priority", "hedge_budget", "search_count"),
+    [("batch", 10, 20), ("interactive", 0, 20), ("interactive", 10, 60)],
+)
+def test_queued_requests_leave_a_paused_gateway_together(monkeypatch, priority, hedge_budget, search_count):
+    """One request for each connection waits for its timeout. Only a hedge frees a connection before that."""
     monkeypatch.setattr("driftless.aiohttp_gateway.MAX_CONNECTION_COUNT", 2)
-    held_ports = []
+    monkeypatch.setattr("driftless.hedging.MAX_AVAILABLE_HEDGE_COUNT", hedge_budget)
+    held_ports, hedges, send_hedge = [], [], HedgedSearch.send_request
+    monkeypatch.setattr(
+        HedgedSearch, "send_request", lambda search: hedges.append(search) or send_hedge(search)
+    )
 
     async def run_searches(urls):
         async with AsyncClient(urls) as client:
-            # A hedge would end an interactive search before its timeout.
-            return await asyncio.gather(*(client.search("rent", priority="batch") for _ in range(20)))
+            return await asyncio.gather(
+                *(client.search("rent", priority=priority) for _ in range(search_count))
+            )
 
     with (
         run_gateway(lambda port, _: held_ports.append(port)) as paused_url,
         run_gateway(lambda *_: (200, ANSWER)) as url,
     ):
-        assert len(asyncio.run(run_searches([paused_url, url]))) == 20
-    assert len(held_ports) == 2
+        assert len(asyncio.run(run_searches([paused_url, url]))) == search_count
+    assert bool(hedges) == (priority == "interactive" and hedge_budget > 0)
+    assert 2 <= len(held_ports) <= 2 + len(hedges)
 
 
 @pytest.mark.usefixtures("both_clients")
