@@ -189,3 +189,46 @@ def test_chained_changes_by_filter_move_each_passage_like_its_equals(start_clust
         assert collections.Counter(map(final_stages.get, initial_stages)) == expected_counts
 
     repeat_beside_faults(cluster, run_round)
+
+
+def test_update_stays_behind_an_earlier_one_whose_last_step_is_rejected(start_cluster):
+    """The second update's step lists its matches before the first update's last step has created all of them.
+
+    That last step has the table. It is rejected if an update of another cell starts after it was planned,
+    because it lacks the cell's text. The second update's step follows it in the log, and must be rejected too.
+    """
+    cluster = start_cluster(shards=1)
+    cell_count = 24
+    # A step evaluates 512 KiB of metadata, so the first update takes two.
+    notes = [
+        {"id": f"note-{number}", "text": "a note", "metadata": {"stage": 0, "padding": "x" * 3000}}
+        for number in range(100)
+    ]
+    table = [{"id": "table#0", "text": "a title", "metadata": {"stage": 0}}] + [
+        {"id": f"table#{number + 1}", "text": "a cell", "metadata": {"cell": number}}
+        for number in range(cell_count)
+    ]
+    updates = [({"stage": 0}, {"stage": 1}), ({"stage": 1}, {"stage": 2})]
+    updates += [({"cell": number}, {"color": "red"}) for number in range(cell_count)]
+
+    def send_update(search_filter, fields, key):
+        body = {"filter": search_filter, "set": fields, "confirm": True}
+        response = send_until_final(cluster.urls[0], "POST", "/v1/update", body, {"Idempotency-Key": key})
+        return response.expect_json()["updated_count"]
+
+    for index in range(30):
+        cluster.client.load_passages(notes)
+        cluster.client.load_passages(table)
+        with ThreadPoolExecutor(len(updates)) as executor:
+            futures = []
+            for number, update in enumerate(updates):
+                futures.append(executor.submit(send_update, *update, f"update-{index}-{number}"))
+                time.sleep(0.001 * (index % 4 + 1))
+        first_count, second_count, *cell_counts = (future.result() for future in futures)
+        assert first_count == len(notes) + 1 and cell_counts == [1] * cell_count
+        # Either update may start first.
+        stages = collections.Counter(
+            passage["metadata"].get("stage") for passage in cluster.client.list_passages()
+        )
+        assert second_count in (0, first_count)
+        assert stages == {2 if second_count else 1: first_count, None: cell_count}
