@@ -55,6 +55,19 @@ TEST(SegmentBuilderTest, each_instruction_set_finds_the_tokens_of_the_character_
   }
 }
 
+TEST(SegmentBuilderTest, each_instruction_set_classifies_every_ascii_character) {
+  for (int character = 1; character < 0x80; ++character) {
+    const std::string text = fmt::format("a{0}b 1{0}2 {0} c", static_cast<char>(character));
+    TokenGraph expected;
+    expected.locate_tokens(text);
+    for (const bool uses_avx512 : {false, has_avx512_bit_instructions()}) {
+      TokenGraph actual(uses_avx512);
+      actual.append_passage(text);
+      EXPECT_EQ(list_tokens(actual), list_tokens(expected)) << uses_avx512 << " " << character;
+    }
+  }
+}
+
 TEST(SegmentBuilderTest, each_instruction_set_ranks_the_common_offsets) {
   std::mt19937 random(1);
   for (const bool uses_avx512 : {false, has_avx512_bit_instructions()}) {
