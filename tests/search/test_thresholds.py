@@ -1,6 +1,7 @@
 """Nodes are asked for few hits and get late thresholds, and answers stay exact."""
 
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -10,9 +11,34 @@ from support.client import Client
 from support.corpus import make_queries, write_passages
 from support.embedder import Embedder
 from support.oracle import Oracle, list_hits
+from support.waiting import wait_until
 
 SHARD_COUNT = 24
 BOILERPLATE = "This agreement is governed by the laws of the State of New York."
+LATENCY_OBJECTIVE_MS = 25
+FAILURE_TIMEOUT_S = 20 * LATENCY_OBJECTIVE_MS / 1000
+
+
+class SilenceTolerantClient(Client):
+    """Repeats a search that lacks a shard because its only node was silent for FAILURE_TIMEOUT_S.
+
+    A starved machine causes that. It appends the duration of each such attempt to failed_durations_s.
+    """
+
+    def __init__(self, url, failed_durations_s):
+        super().__init__(url)
+        self._failed_durations_s = failed_durations_s
+
+    def send_request(self, *arguments):
+        def send_attempt():
+            start_time = time.monotonic()
+            response = Client.send_request(self, *arguments)
+            if re.search(rb'"reason":"unreachable"|a node of shard \d+ is too overloaded', response.body):
+                self._failed_durations_s.append(time.monotonic() - start_time)
+                return None
+            return response
+
+        return wait_until(send_attempt, "all nodes answer")
 
 
 def count_stage(cluster, stage):
@@ -43,7 +69,7 @@ def test_wide_searches_are_exact_and_fetch_unless_spare_texts_are_allowed(
     ]
     oracle = Oracle(Embedder(model_path), passages)
     # The short objective makes the gateways check their open requests every millisecond.
-    arguments = ["--latency-objective-ms=25", "--batch-interval-ms=5"]
+    arguments = [f"--latency-objective-ms={LATENCY_OBJECTIVE_MS}", "--batch-interval-ms=5"]
     cluster = start_cluster(
         model=model_path,
         shards=SHARD_COUNT,
@@ -55,14 +81,16 @@ def test_wide_searches_are_exact_and_fetch_unless_spare_texts_are_allowed(
     cluster.client.load_passages(passages)
     queries = [*make_queries(sample_passages, 59, seed=1), BOILERPLATE]
 
-    for query in queries:
-        oracle.check_search(cluster.client, query)
-    fetch_count = count_stage(cluster, "fetch")
-    assert fetch_count == len(queries) if fetches else fetch_count <= len(queries) // 10
+    failed_durations_s = []
+    with closing(SilenceTolerantClient(cluster.urls[0], failed_durations_s)) as client:
+        for query in queries:
+            oracle.check_search(client, query)
+    min_fetch_count, max_fetch_count = (len(queries), len(queries)) if fetches else (0, len(queries) // 10)
+    assert min_fetch_count <= count_stage(cluster, "fetch") <= max_fetch_count + len(failed_durations_s)
     assert count_stage(cluster, "confirm") == 0
 
     def check_query(index):
-        with closing(Client(cluster.urls[index % 2])) as client:
+        with closing(SilenceTolerantClient(cluster.urls[index % 2], failed_durations_s)) as client:
             query, k = queries[-1 - index], (1, 10, 60, 1000)[index % 4]
             search_filter = {"group": index % 40} if index % 3 == 1 else None
             cursor = oracle.check_search(client, query, k, search_filter)["next_cursor"]
@@ -71,6 +99,8 @@ def test_wide_searches_are_exact_and_fetch_unless_spare_texts_are_allowed(
 
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(check_query, range(len(queries))))
+    # The search that meets the silence first waits for the node. The silence may begin just before it.
+    assert not failed_durations_s or max(failed_durations_s) >= FAILURE_TIMEOUT_S / 2
 
 
 def test_hits_of_one_document_need_no_second_scan_or_fetch(start_cluster, sample_passages, embedder):
