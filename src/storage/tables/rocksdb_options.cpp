@@ -190,11 +190,10 @@ std::vector<rocksdb::ColumnFamilyDescriptor> make_family_descriptors() {
 // accesses. Without called_from_lib, it records RocksDB's calls of memcpy and memcmp: matching each against
 // the suppressions takes so long that writes time out, and a read of a memtable's value is reported.
 // RocksDB fills its block cache through LZ4 and the shared zstd. It starts the last level's threads under a
-// mutex whose unlocking is a tail call, and so seems to be ours. The leader of a write group appends the
-// other threads' batches to its own through libstdc++, in a stack whose last known frame is RowBatch::write.
+// mutex whose unlocking is a tail call, and so seems to be ours.
 extern "C" const char* __tsan_default_suppressions() {
   return "called_from_lib:librocksdb.so\ncalled_from_lib:liblz4.so\ncalled_from_lib:libzstd.so\n"
-         "race:librocksdb.so\nmutex:start_last_level_threads\nrace:driftless::RowBatch::write\n"
+         "race:librocksdb.so\nmutex:start_last_level_threads\n"
          "race:spdlog::details::registry::registry\nrace:ASN1_STRING_cmp\n";
 }
 

@@ -1,6 +1,7 @@
 #include "storage/tables/tables.h"
 #include "storage/tables/compaction_pacer.h"
 
+#include <absl/base/dynamic_annotations.h>
 #include <rocksdb/convenience.h>
 
 #include <algorithm>
@@ -16,6 +17,16 @@ Error convert_error(const rocksdb::Status& status) {
   const bool is_damaged =
       status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound() || status.IsNotSupported();
   return {is_damaged ? ErrorCode::kCorruption : ErrorCode::kIoError, "storage failed: " + status.ToString()};
+}
+
+// The leader of a write group copies the other threads' batches through libstdc++. ThreadSanitizer sees that
+// copy, but not RocksDB's atomics that order it.
+rocksdb::Status write_rocksdb_batch(rocksdb::DB& database, const rocksdb::WriteOptions& options,
+                                    rocksdb::WriteBatch& batch) {
+  ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_BEGIN();
+  rocksdb::Status status = database.Write(options, &batch);
+  ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_END();
+  return status;
 }
 
 bool is_table_damage(const rocksdb::Status& open_status, const std::filesystem::path& directory) {
@@ -188,11 +199,11 @@ Status Tables::write(rocksdb::WriteBatch& batch, WriteKind kind) const {
   rocksdb::WriteOptions options;
   options.memtable_insert_hint_per_batch = true;
   if (kind == WriteKind::kLogAppend) {
-    return check_status(get_database().Write(options, &batch));
+    return check_status(write_rocksdb_batch(get_database(), options, batch));
   }
   const ReaderLock lock(mode_mutex_);
   options.disableWAL = is_in_bulk_mode_;
-  return check_status(get_database().Write(options, &batch));
+  return check_status(write_rocksdb_batch(get_database(), options, batch));
 }
 
 Status Tables::sync() const {
