@@ -77,7 +77,7 @@ def read_decoded_parts(path):
         # The table stores the suffixes of its symbols one after another, which can spell a tag that no symbol has.
         with contextlib.suppress(*text_packs.DAMAGE_ERRORS):
             yield from text_packs.read_symbol_table(content).symbols
-            return
+            content = content.replace(text_packs.get_compressed_table(content), b"\0")
     if path.suffix == ".sst":
         content = subprocess.run(["sst_dump", f"--file={path}", "--command=scan"], capture_output=True).stdout
     yield content

@@ -84,8 +84,12 @@ class SymbolTable:
 
 
 @functools.lru_cache(maxsize=4)
+def get_compressed_table(dictionary_content):
+    return parse_fields(dictionary_content)[3]
+
+
 def read_symbol_table(dictionary_content):
-    return SymbolTable(zstandard.decompress(parse_fields(dictionary_content)[3]))
+    return SymbolTable(zstandard.decompress(get_compressed_table(dictionary_content)))
 
 
 def read_directory(content):
