@@ -37,6 +37,10 @@ The tester's script, on a machine with a load average of 60 to 100. The runs alt
 | Before | Stopped after 25; 55.5 | 103; 207 | 54, 7, 17; 135, 17, 92 | 10 |
 | After | 31.6; 40.2 | 0; 0 | 147, 0, 0; 144, 0, 0 | 6.0; 7.5 |
 
+Beside 4,000 searches/s, the load had not ended after 100 s and 314 such epochs, and 79 of 272 puts failed. It now took 89 s without any, and one of 319 puts got a 503.
+
+Three nodes on ten shared cores loaded 75,000 to 83,000 passages a second into 4 shards before, and 79,000 to 85,000 after. With 200 shards they loaded 57,000 to 61,000, and 56,000 to 58,000. Those are three alternating runs each.
+
 The load at full size was not repeated.
 
 ## Cost

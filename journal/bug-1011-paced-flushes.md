@@ -23,4 +23,4 @@ One more property of each table is read four times a second, while searches wait
 
 ## Tests
 
-None. Both need real searches to lower the budget, and the debt shows only as a duration.
+One load beside 4,000 searches/s stopped no writes, but neither did one of the earlier build, so the fix is not confirmed. The suite has no test: both need real searches to lower the budget, and the debt shows only as a duration.

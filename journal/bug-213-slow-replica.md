@@ -30,6 +30,16 @@ An evicted node may lag for a whole load, and its peers would keep 4 GiB of log 
 
 The tester's script, one run. The mean put took 5 ms without a fault, and also 5 ms from 12 s after the start of the pauses or of the slow disk.
 
+A load of 1.5 million passages into 12 shards ran on three nodes of two cores, and two busy loops shared each core of one node. Other programs also used those cores, so the durations say little.
+
+| Build | Load, s | Epochs |
+|---|---|---|
+| Before | 62, 190 | 40 and 59. The node was evicted as stalled, and admitted again. |
+| The first version | 90 | 40. A second node became slow beside the evicted one, so neither could be spared. |
+| No comparison beside a slow peer | 66 | 12, one for each shard |
+
+Without the busy loops, the load took 53 s before and 54 s after. The latter run also evicted a node, half of whose cores went to other programs. Nine other loads without a fault evicted none.
+
 ## Cost
 
 It needs cluster version 2. A node that has recovered answers no searches for 20 s more. A new controller admits a slow node, and evicts it again after about 7 s.

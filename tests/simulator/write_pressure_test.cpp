@@ -102,6 +102,7 @@ TEST_P(WritePressure, keeps_a_node_evicted_when_its_peers_reach_full_speed) {
   ASSERT_FALSE(is_admitted(nodes[0]));
   const uint64_t epoch = get_configuration().epoch();
   set_write_path(nodes[1], kBacklog);
+  run_writes(seconds(20));
   set_write_path(nodes[2], kBacklog);
   run_writes(seconds(40));
   EXPECT_EQ(get_configuration().epoch(), epoch);

@@ -30,13 +30,15 @@ bool is_slower_than_peers(const ClusterModel& model, const std::string& node, co
     }
     for (const proto::ShardMember& member : members) {
       const auto peer = model.members.find(member.node());
-      if (member.node() == node || !member.is_in_sync()) {
+      if (member.node() == node || peer == model.members.end()) {
         continue;
       }
-      if (peer == model.members.end() || !has_write_pressure(peer->second, proto::WRITE_PRESSURE_LOW)) {
+      // Beside a second slow node, the shard would have to admit the first again.
+      if (peer->second.has_slow_writes ||
+          (member.is_in_sync() && !has_write_pressure(peer->second, proto::WRITE_PRESSURE_LOW))) {
         return false;
       }
-      has_peer = true;
+      has_peer |= member.is_in_sync();
     }
   }
   return has_peer;

@@ -1,0 +1,34 @@
+# Bug 212: a load postponed a split, and delays the failover of other shards
+
+The second part is open.
+
+## Found by
+
+An independent tester (a model).
+
+## How it showed
+
+Four bulk clients kept a split of 1 s from ending for the 45 s of their load. While 16 clients sent documents of 15 MB to shard 0, whose syncs took 200 ms, another shard's failover took 2.8 to 7.5 s instead of 1.7.
+
+## Cause
+
+A child logs one import at a time, and the parent took any number of writes.
+
+A failover needs a stable floor in the log of shard 0, which every member applies only after the entries before it. The controller's log shows 2.6 to 2.8 s between the new epoch and its activation.
+Writing such an entry to those disks can also exceed the 1.5 s after which a replica of shard 0 counts as stalled.
+
+## Fix
+
+While a shard is being copied, its [write window](bug-1003-load-evicts-healthy-replicas.md) admits one large write at a time, and then pauses for twice that write's duration. The tester's split then ended after 4 s, beside 98,000 loaded passages.
+
+The window also leaves at most 16 MiB, or one write, before a floor. **That did not shorten the tester's failover:** it took 3.5, 5.3, 4.2 and 4.1 s, against 3.1 and 3.9 s before, on a busy machine. One such document is enough.
+
+A floor could count once it is committed, since most reads of the floors already include the updates in the log. The reads that fence do not, so that needs a new proof and a new cluster version. It was not built.
+
+## Cost
+
+A load runs at most at a third of one client's speed on a shard that is being copied. It needs cluster version 2.
+
+## Tests
+
+`leaves_two_thirds_of_the_time_to_a_split`, and `tests/cluster/test_split_during_load.py`, which is marked `long`. The open part shows only as a duration, and has no test in the suite.
