@@ -40,9 +40,12 @@ A load of 1.5 million passages into 12 shards ran on three nodes of two cores, a
 
 Without the busy loops, the load took 53 s before and 54 s after. The latter run also evicted a node, half of whose cores went to other programs. Nine other loads without a fault evicted none.
 
+A load of 85 million passages into four machines of six cores then evicted five healthy nodes as slow, in the three minutes of its large merges. Each returned within 20 to 70 s. During a load, the pressure
+is therefore now a mean over a minute. Only the simulator has tested that, and the loads above predate it.
+
 ## Cost
 
-It needs cluster version 2. A node that has recovered answers no searches for 20 s more. A new controller admits a slow node, and evicts it again after about 7 s.
+It needs cluster version 2. A node that has recovered answers no searches for 20 s more. A new controller admits a slow node, and evicts it again after about 7 s. During a load, a slow node is evicted only after about 100 s.
 
 Not evicted, on purpose: a node with less than twice the apply time of its peers, one with log writes of under 100 ms, and two slow nodes that share a shard. A node with more apply threads than loaded shards
 has no queue, so there only its disk is compared.

@@ -17,6 +17,8 @@ namespace {
 
 // A superseded text stays readable for one to two intervals, for the searches that scanned it.
 constexpr auto kPurgeInterval = std::chrono::seconds(10);
+// A slow node can take seconds from one large entry to the next.
+constexpr auto kMaxLoadGap = std::chrono::seconds(10);
 constexpr auto kQuarantineTimeout = std::chrono::seconds(5);
 
 }  // namespace
@@ -256,7 +258,8 @@ void ReplicaHost::run_replica_timers() {
   double unapplied_count = 0;
   write_pressure_meter_.record_sample(
       {.log_write_duration = environment_.storage->log_writer.get_recent_group_duration(),
-       .apply_tasks_per_thread = environment_.apply_queue.get_tasks_per_thread()});
+       .apply_tasks_per_thread = environment_.apply_queue.get_tasks_per_thread(),
+       .is_loading = Clock::now() < environment_.bulk_store_end_time.load() + kMaxLoadGap});
   write_pressure_ = write_pressure_meter_.get_pressure();
   environment_.is_disk_low = is_disk_low(get_resources());
   for (const auto& [shard, driver] : drivers_) {

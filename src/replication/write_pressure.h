@@ -15,9 +15,11 @@ struct WritePathSample {
   Duration log_write_duration{};
   // The running and queued tasks for each apply thread.
   double apply_tasks_per_thread = 0;
+  bool is_loading = false;
 };
 
-// Averages the samples of about the last two seconds. Has no clock. Not thread-safe.
+// Averages the samples of about the last two seconds, but of a minute during a load, in which a large merge
+// slows down each healthy node in turn. Has no clock. Not thread-safe.
 class WritePressureMeter {
  public:
   // Call it every kReplicaTimerInterval.
@@ -25,8 +27,9 @@ class WritePressureMeter {
     const bool is_saturated = sample.log_write_duration >= kSlowLogWrite || sample.apply_tasks_per_thread > 1;
     const double load =
         std::max(sample.apply_tasks_per_thread, 2.0 * sample.log_write_duration / kSlowLogWrite);
-    saturated_share_ += kSampleWeight * ((is_saturated ? 1 : 0) - saturated_share_);
-    mean_load_ += kSampleWeight * (std::min(load, 1.0) - mean_load_);
+    const double weight = sample.is_loading ? kLoadSampleWeight : kSampleWeight;
+    saturated_share_ += weight * ((is_saturated ? 1 : 0) - saturated_share_);
+    mean_load_ += weight * (std::min(load, 1.0) - mean_load_);
   }
 
   // High if log writes take 100 ms, or tasks wait for an apply thread, for four fifths of the time. Low if
@@ -41,6 +44,7 @@ class WritePressureMeter {
  private:
   static constexpr Duration kSlowLogWrite = std::chrono::milliseconds(100);
   static constexpr double kSampleWeight = 1.0 / 40;
+  static constexpr double kLoadSampleWeight = 1.0 / 1200;
   static constexpr double kMinSaturatedShare = 0.8;
   static constexpr double kMaxLowLoad = 0.5;
 

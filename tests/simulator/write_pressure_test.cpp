@@ -109,6 +109,21 @@ TEST_P(WritePressure, keeps_a_node_evicted_when_its_peers_reach_full_speed) {
   expect_recovery();
 }
 
+TEST_P(WritePressure, of_a_load_evicts_a_slow_node_but_none_that_merges_for_a_minute) {
+  const auto run_load = [&](double peer_tasks_per_thread, seconds duration) {
+    set_write_path(nodes[0], {.apply_tasks_per_thread = 30, .is_loading = true});
+    for (const std::string& peer : {nodes[1], nodes[2]}) {
+      set_write_path(peer, {.apply_tasks_per_thread = peer_tasks_per_thread, .is_loading = true});
+    }
+    run_writes(duration);
+  };
+  run_load(0.9, seconds(150));
+  run_load(0.35, seconds(60));
+  EXPECT_EQ(get_configuration().epoch(), initial_epoch);
+  run_load(0.35, seconds(30));
+  EXPECT_FALSE(is_admitted(nodes[0]));
+}
+
 TEST_P(WritePressure, costs_no_majority) {
   set_write_path(nodes[0], kSlowDisk);
   run_writes(seconds(10));
