@@ -26,8 +26,10 @@ void lower_threshold(std::optional<HitPosition>& threshold, uint32_t distance, c
 
 // Records the position up to which a reply to `limits` is complete.
 void record_threshold(Round& round, const ScanLimits& limits, const QueryReply& reply) {
-  if (reply.hits.size() >= limits.k) {
-    lower_threshold(round.threshold, reply.hits.back().distance, reply.hits.back().id);
+  const std::span hits(reply.hits.begin(),
+                       std::ranges::partition_point(reply.hits, std::not_fn(&SearchHit::is_member)));
+  if (hits.size() >= limits.k) {
+    lower_threshold(round.threshold, hits.back().distance, hits.back().id);
   }
   for (const std::optional<HitPosition>* threshold : {&limits.threshold, &reply.threshold}) {
     if (*threshold) {

@@ -148,6 +148,7 @@ void SearchCoordinator::finish_scan(TimePoint now, Search& search, Round& round)
   answer.times.scan += end_stage(now, search.stage_start_time);
   answer.times.node += round.max_node_time;
   result.is_confirmed = round.is_confirmed;
+  std::vector<SearchHit> members = merge_member_hits(*job.request, round.coverage.get_hit_lists());
   std::vector<SearchHit> hits = merge_hits(job, round.coverage.get_hit_lists());
   // With collapse by text, each list has all that can win.
   if (round.threshold && !job.request->collapse &&
@@ -164,6 +165,7 @@ void SearchCoordinator::finish_scan(TimePoint now, Search& search, Round& round)
   }
   result.routes = round.coverage.get_routes();
   answer.hits = std::move(hits);
+  std::ranges::move(members, std::back_inserter(answer.hits));
   answer.space = job.space;
   answer.shard_count = result.routes->shard_map.get_shards().size();
   answer.excluded = std::move(round.exclusions);

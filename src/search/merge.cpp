@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "common/limits.h"
 
@@ -80,19 +81,33 @@ std::vector<SearchHit*> select_distinct_values(const SearchRequest& request, std
   return winners;
 }
 
-std::vector<SearchHit*> select_group_members(const SearchRequest& request, std::span<HitList> lists) {
+std::vector<SearchHit*> select_group_members(std::span<const MemberSearch> searches,
+                                             std::span<HitList> lists) {
   absl::flat_hash_map<ValueDigest, size_t> free_counts;
-  for (const ValueDigest key : request.group_keys) {
-    free_counts[key] = request.k / request.group_keys.size();
+  for (const MemberSearch& search : searches) {
+    for (const ValueDigest key : search.group_keys) {
+      free_counts[key] = search.k / search.group_keys.size();
+    }
   }
+  size_t hit_count = 0;
+  std::ranges::for_each(lists, [&](const HitList& list) { hit_count += list.size(); });
   std::vector<SearchHit*> winners;
-  for (SearchHit* hit : select_best_hits(lists, request.k * lists.size())) {
+  for (SearchHit* hit : select_best_hits(lists, hit_count)) {
     if (size_t& free_count = free_counts[hit->collapse_key]; free_count != 0) {
       --free_count;
       winners.push_back(hit);
     }
   }
   return winners;
+}
+
+std::vector<SearchHit> take_hits(std::span<SearchHit* const> winners) {
+  std::vector<SearchHit> hits;
+  hits.reserve(winners.size());
+  for (SearchHit* winner : winners) {
+    hits.push_back(std::move(*winner));
+  }
+  return hits;
 }
 
 }  // namespace
@@ -115,23 +130,32 @@ std::optional<HitPosition> find_position(std::span<HitList> lists, size_t rank) 
                              : std::nullopt;
 }
 
+std::vector<SearchHit> merge_member_hits(const SearchRequest& request, std::span<HitList> lists) {
+  if (request.member_searches.empty()) {
+    return {};
+  }
+  HitList members;
+  for (HitList& list : lists) {
+    const auto begin = std::ranges::partition_point(list, std::not_fn(&SearchHit::is_member));
+    members.insert(members.end(), std::move_iterator(begin), std::move_iterator(list.end()));
+    list.erase(begin, list.end());
+  }
+  return take_hits(select_group_members(request.member_searches, {&members, 1}));
+}
+
 std::vector<SearchHit> merge_hits(const SearchJob& job, std::span<HitList> lists) {
   const SearchRequest& request = *job.request;
   std::vector<SearchHit*> winners;
   if (request.collapse) {
     winners = select_distinct_texts(job, lists);
   } else if (!request.group_keys.empty()) {
-    winners = select_group_members(request, lists);
+    const MemberSearch search{.k = request.k, .group_keys = request.group_keys};
+    winners = select_group_members({&search, 1}, lists);
   } else {
     winners =
         request.is_collapsed() ? select_distinct_values(request, lists) : select_best_hits(lists, request.k);
   }
-  std::vector<SearchHit> hits;
-  hits.reserve(winners.size());
-  for (SearchHit* winner : winners) {
-    hits.push_back(std::move(*winner));
-  }
-  return hits;
+  return take_hits(winners);
 }
 
 Error make_tie_error() {

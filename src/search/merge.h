@@ -18,7 +18,10 @@ std::vector<SearchHit*> select_best_hits(std::span<HitList> lists, size_t count)
 // Returns the position of the hit with that rank, counted from 1, or nothing if there are fewer.
 std::optional<HitPosition> find_position(std::span<HitList> lists, size_t rank);
 
-// Moves the job's hits out of the lists.
+// Removes the hits with is_member from the lists, and returns those that win in their member search.
+std::vector<SearchHit> merge_member_hits(const SearchRequest& request, std::span<HitList> lists);
+
+// Moves the job's hits out of the lists, which have no hit with is_member.
 std::vector<SearchHit> merge_hits(const SearchJob& job, std::span<HitList> lists);
 
 // The error of a search that exceeds kMaxTiedTextCount.

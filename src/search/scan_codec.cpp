@@ -48,6 +48,7 @@ Status decode_hits(proto::QueryReply& message, std::vector<SearchHit>& hits) {
                       absl::MakeUint128(encoded.collapse_key_high(), encoded.collapse_key()),
                       encoded.copy_count(), SharedText(contents, offset, encoded.text_bytes()),
                       SharedText(contents, metadata_offset, encoded.metadata_bytes()));
+    hits.back().is_member = encoded.is_member();
     offset = metadata_offset + encoded.metadata_bytes();
   }
   if (offset != content_bytes) {
@@ -56,6 +57,23 @@ Status decode_hits(proto::QueryReply& message, std::vector<SearchHit>& hits) {
                       content_bytes);
   }
   return {};
+}
+
+template <typename Message>
+void encode_group_keys(std::span<const ValueDigest> keys, Message& message) {
+  for (const ValueDigest key : keys) {
+    message.add_group_keys(absl::Uint128Low64(key));
+    message.add_group_keys(absl::Uint128High64(key));
+  }
+}
+
+template <typename Message>
+std::vector<ValueDigest> decode_group_keys(const Message& message) {
+  std::vector<ValueDigest> keys;
+  for (int index = 0; index + 1 < message.group_keys_size(); index += 2) {
+    keys.push_back(absl::MakeUint128(message.group_keys(index + 1), message.group_keys(index)));
+  }
+  return keys;
 }
 
 void encode_position(uint32_t distance, const std::string& id, proto::HitPosition& message) {
@@ -112,9 +130,12 @@ std::string encode_scan_plans(TimePoint now, std::span<const ScanPlan> plans) {
                                               limits.sampled_distances.end());
     query.set_max_document_count(limits.max_document_count);
     query.set_distance_limit(job->max_distance == UINT32_MAX ? 0 : job->max_distance + 1);
-    for (const ValueDigest key : request.group_keys) {
-      query.add_group_keys(absl::Uint128Low64(key));
-      query.add_group_keys(absl::Uint128High64(key));
+    encode_group_keys(request.group_keys, query);
+    for (const MemberSearch& search : request.member_searches) {
+      proto::MemberScan& scan = *query.add_member_scans();
+      scan.set_filter(search.filter);
+      scan.set_k(search.k);
+      encode_group_keys(search.group_keys, scan);
     }
     query.set_collapse(request.collapse);
     query.set_is_batch(request.is_batch);
@@ -184,8 +205,14 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
     if (query.schema_version_limit() != 0) {
       request.schema_version = query.schema_version_limit() - 1;
     }
-    for (int index = 0; index + 1 < query.group_keys_size(); index += 2) {
-      request.group_keys.push_back(absl::MakeUint128(query.group_keys(index + 1), query.group_keys(index)));
+    request.group_keys = decode_group_keys(query);
+    for (const proto::MemberScan& scan : query.member_scans()) {
+      std::vector<ValueDigest> keys = decode_group_keys(scan);
+      if (keys.empty() || scan.k() < keys.size()) {
+        return make_error(ErrorCode::kInvalidArgument, "invalid member scan: k={}, group count={}", scan.k(),
+                          keys.size());
+      }
+      request.member_searches.push_back({scan.filter(), scan.k(), std::move(keys)});
     }
     if (query.has_after()) {
       request.cursor = {SpaceId{message.space()}, query.after().distance(), query.after().id()};
@@ -245,6 +272,7 @@ std::string encode_scan_response(SpaceId space, const ScanReplies& replies) {
       encoded.set_collapse_key(absl::Uint128Low64(hit.collapse_key));
       encoded.set_collapse_key_high(absl::Uint128High64(hit.collapse_key));
       encoded.set_copy_count(hit.copy_count);
+      encoded.set_is_member(hit.is_member);
       encoded.set_text_bytes(hit.text.size());
       encoded.set_metadata_bytes(hit.metadata.size());
       message.mutable_contents()->append(hit.text.view()).append(hit.metadata.view());

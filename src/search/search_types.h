@@ -40,6 +40,13 @@ struct SearchCursor {
   std::vector<ShardExclusion> excluded;
 };
 
+// Selects the first k / n hits of each of n groups.
+struct MemberSearch {
+  std::string filter;  // Replaces that of the SearchRequest.
+  uint32_t k = 0;
+  std::vector<ValueDigest> group_keys;
+};
+
 struct SearchRequest {
   std::string query;
   uint32_t k = 10;
@@ -53,6 +60,8 @@ struct SearchRequest {
   uint32_t hits_per_group = 0;
   // See IndexQuery::group_keys. The cursor then gives only the space and the excluded shards.
   std::vector<ValueDigest> group_keys;
+  // With collapse_field. They read each shard in the same state as this search. Needs cluster version 2.
+  std::vector<MemberSearch> member_searches;
   std::optional<double> min_score;
   // Set if filter or collapse_field depends on the schema. A shard with a later one rejects the search.
   std::optional<uint64_t> schema_version;
@@ -68,6 +77,13 @@ struct SearchRequest {
 
   bool follows_partial_page() const { return cursor && !cursor->excluded.empty(); }
   bool is_collapsed() const { return collapse || !collapse_field.empty(); }
+  size_t count_max_hits() const {
+    size_t hit_count = k;
+    for (const MemberSearch& search : member_searches) {
+      hit_count += search.k;
+    }
+    return hit_count;
+  }
   [[nodiscard]] Status reserve_memory(size_t byte_count) const {
     return memory ? memory->try_grow(byte_count) : Status();
   }
@@ -88,6 +104,7 @@ struct SearchHit {
   double score = 0;  // Set when the distance has been verified.
   std::optional<double> rerank_score;
   std::optional<uint32_t> group_index;  // With hits_per_group: the rank of its group on the page.
+  bool is_member = false;               // It answers a MemberSearch. In a list, such hits come last.
 };
 
 inline size_t count_hit_bytes(std::span<const SearchHit> hits) {
@@ -110,6 +127,7 @@ struct SearchTimes {
 // Exact over all shards that are not excluded.
 struct SearchAnswer {
   std::vector<SearchHit> hits;
+  std::vector<SearchHit> member_hits;  // Of all member_searches. They end `hits` until they are verified.
   SpaceId space{};
   uint32_t shard_count = 0;
   std::vector<ShardExclusion> excluded;  // Ordered by shard.

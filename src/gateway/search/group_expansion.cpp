@@ -1,9 +1,11 @@
 #include "gateway/search/group_expansion.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "common/concurrency/concurrent_tasks.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
@@ -194,8 +196,51 @@ Task<Result<std::vector<SearchAnswer>>> run_group_searches(SearchService& search
   co_return status.map([&] { return std::move(answers); });
 }
 
-// Returns the hits of the groups of leaders. Fails with kConflict if a write, a failure, an upgrade or a
-// split has come between the searches.
+Error make_attempt_error(const SearchRequest& request, size_t attempt_count) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("writes kept changing the best groups for {} attempts within timeout_ms={}",
+                      attempt_count, request.timeout.count())};
+}
+
+// Searches for the groups again, together with the members of the groups in answer, which reads each shard
+// once. Repeats that until it finds no further group.
+Task<Result<SearchAnswer>> expand_groups_atomically(const GatewayContext& context,
+                                                    SearchService& search_service,
+                                                    const SchemaPointer& schema, const SearchRequest& request,
+                                                    Result<SearchAnswer> answer, TimePoint deadline) {
+  for (size_t attempt_count = 0; answer; ++attempt_count) {
+    absl::flat_hash_set<ValueDigest> group_keys;
+    std::ranges::for_each(answer->hits, [&](const SearchHit& hit) { group_keys.insert(hit.collapse_key); });
+    SearchAnswer members{.hits = std::exchange(answer->member_hits, {}), .excluded = answer->excluded};
+    std::erase_if(members.hits, [&](const SearchHit& hit) { return !group_keys.contains(hit.collapse_key); });
+    if (std::optional<std::vector<SearchHit>> hits = combine_hits(*answer, {&members, 1})) {
+      answer->hits = std::move(*hits);
+      break;
+    }
+    if (attempt_count == kMaxGroupAttemptCount || (attempt_count != 0 && Clock::now() >= deadline)) {
+      co_return tl::unexpected(make_attempt_error(request, attempt_count));
+    }
+    Result<std::vector<SearchRequest>> searches =
+        co_await run_request_parser(context, count_hit_bytes(answer->hits),
+                                    [&] { return plan_member_searches(request, schema, *answer); });
+    if (!searches) {
+      co_return tl::unexpected(searches.error());
+    }
+    SearchRequest joint_search = request;
+    for (SearchRequest& search : *searches) {
+      joint_search.member_searches.push_back(
+          {std::move(search.filter), search.k, std::move(search.group_keys)});
+    }
+    members.hits.clear();
+    answer->hits.clear();
+    request.memory->resize(0);
+    answer = co_await search_until(search_service, std::move(joint_search), deadline);
+  }
+  co_return answer;
+}
+
+// For cluster version 1, whose nodes know no member_searches. Returns the hits of the groups of leaders.
+// Fails with kConflict if a write, a failure, an upgrade or a split has come between the searches.
 Task<Result<std::vector<SearchHit>>> expand_groups(const GatewayContext& context,
                                                    SearchService& search_service, const SchemaPointer& schema,
                                                    const SearchRequest& request, const SearchAnswer& leaders,
@@ -270,6 +315,10 @@ Task<Result<SearchAnswer>> search_groups(const GatewayContext& context, SearchSe
       }
       co_return leaders;
     }
+    if (has_cluster_version(ClusterVersion::kRelease040)) {
+      co_return co_await expand_groups_atomically(context, search_service, schema, request,
+                                                  std::move(leaders), deadline);
+    }
     Result<std::vector<SearchHit>> hits =
         co_await expand_groups(context, search_service, schema, request, *leaders, deadline);
     if (hits) {
@@ -280,9 +329,7 @@ Task<Result<SearchAnswer>> search_groups(const GatewayContext& context, SearchSe
       co_return tl::unexpected(hits.error());
     }
   }
-  co_return make_error(ErrorCode::kUnavailable,
-                       "writes kept changing the best groups for {} attempts within timeout_ms={}",
-                       attempt_count, request.timeout.count());
+  co_return tl::unexpected(make_attempt_error(request, attempt_count));
 }
 
 }  // namespace driftless

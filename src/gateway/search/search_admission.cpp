@@ -14,7 +14,7 @@ SearchAdmission::SearchAdmission(std::span<const std::unique_ptr<EventLoop>> loo
       batch_admission_(derive_batch_options(options)) {}
 
 AdmissionControl& SearchAdmission::select_control(const SearchRequest& request) {
-  return request.k <= kMaxOrdinaryK ? ordinary_control_ : large_control_;
+  return request.count_max_hits() <= kMaxOrdinaryK ? ordinary_control_ : large_control_;
 }
 
 Task<Status> SearchAdmission::acquire(const SearchRequest& request, size_t gateway_count) {
@@ -26,7 +26,7 @@ Task<Status> SearchAdmission::acquire(const SearchRequest& request, size_t gatew
   }
   const MutexLock lock(mutex_);
   Status status = select_control(request).acquire(gateway_count);
-  if (!status && request.k <= kMaxOrdinaryK) {
+  if (!status && request.count_max_hits() <= kMaxOrdinaryK) {
     batch_pause_end_time_ = Clock::now() + objective_.get_stall_timeout();
   }
   return make_ready_task(std::move(status));

@@ -1,6 +1,7 @@
 #include "gateway/search/search_service.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "gateway/api/search_cursor.h"
 #include "gateway/api/search_json.h"
@@ -109,7 +110,9 @@ Status check_unreachable_shards(const SearchAnswer& answer, const Topology& topo
 
 Result<SearchAnswer> complete_answer(const SearchRequest& request, SearchAnswer answer) {
   if (request.min_score) {  // See find_max_distance().
-    std::erase_if(answer.hits, [&](const SearchHit& hit) { return hit.score < *request.min_score; });
+    for (std::vector<SearchHit>* hits : {&answer.hits, &answer.member_hits}) {
+      std::erase_if(*hits, [&](const SearchHit& hit) { return hit.score < *request.min_score; });
+    }
   }
   if (!answer.excluded.empty() && !request.allow_partial) {
     const ShardExclusion& first = answer.excluded.front();
@@ -286,6 +289,9 @@ Task<Result<SearchAnswer>> SearchService::attempt_search(SearchJob& job) {
 Task<Status> SearchService::verify_answer(SearchJob& job, SearchAnswer& answer) {
   const auto verify_hits = [&] {
     return verify_winners(context_, job, answer.hits).and_then([&] {
+      const auto members = std::ranges::partition_point(answer.hits, std::not_fn(&SearchHit::is_member));
+      answer.member_hits.assign(std::move_iterator(members), std::move_iterator(answer.hits.end()));
+      answer.hits.erase(members, answer.hits.end());
       return job.request->reranked_hit_count ? rerank_answer(context_.drift, *job.request, answer) : Status();
     });
   };

@@ -55,7 +55,10 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
   FenceReason skip_fences(std::span<const uint64_t> floors) {
     // Testing a candidate parses the filter once more.
     const bool has_long_filter =
-        std::ranges::any_of(context_->queries, FilterParser::has_long_unparsed_filter);
+        std::ranges::any_of(context_->queries, FilterParser::has_long_unparsed_filter) ||
+        std::ranges::any_of(context_->member_queries, [](const auto& entry) {
+          return std::ranges::any_of(entry.second, FilterParser::has_long_unparsed_filter);
+        });
     FootprintCollector collector(environment_.footprints, scope_.space,
                                  has_long_filter ? 0
                                                  : FootprintCollector::compute_candidate_limit(

@@ -3,6 +3,7 @@
 #include "search/merge.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "replica/scan/scan_messages.h"
 #include "replica/selection/text_search.h"
@@ -38,18 +39,57 @@ std::shared_ptr<ScanAttempt> ScanAttempt::start(std::shared_ptr<const ScanContex
     }
   }
   auto attempt = std::make_shared<ScanAttempt>(context, std::move(shards), std::move(conflicts));
-  const auto on_result = [attempt, first_query_index](size_t index, Result<IndexHits> hits) {
-    attempt->receive_result(first_query_index + index, std::move(hits));
-  };
-  if (snapshots.empty()) {
-    for (size_t index = 0; index < query_count; ++index) {
-      on_result(index, IndexHits());
+  const size_t end_index = first_query_index + query_count;
+  for (size_t begin = first_query_index, end = 0; begin < end_index; begin = end) {
+    const auto members = context->member_queries.lower_bound(begin);
+    end = members == context->member_queries.end() ? end_index
+                                                   : std::clamp(members->first, begin + 1, end_index);
+    if (snapshots.empty()) {
+      for (size_t index = begin; index < end; ++index) {
+        attempt->receive_result(index, {IndexHits()});
+      }
+    } else if (context->member_queries.contains(begin)) {
+      attempt->submit_with_members(snapshots, begin);
+    } else {
+      submit_searches(context->engine, context->text_workers, snapshots,
+                      std::span(context->queries).subspan(begin, end - begin), context->deadline,
+                      [attempt, begin](size_t index, Result<IndexHits> hits) {
+                        attempt->receive_result(begin + index, {std::move(hits)});
+                      });
     }
-  } else {
-    const auto queries = std::span(context->queries).subspan(first_query_index, query_count);
-    submit_searches(context->engine, context->text_workers, snapshots, queries, context->deadline, on_result);
   }
   return attempt;
+}
+
+void ScanAttempt::submit_with_members(const std::vector<SelectedShard>& snapshots, size_t query_index) {
+  struct PendingResults {
+    std::vector<Result<IndexHits>> results;  // Parallel to queries.
+    std::atomic<size_t> finished_count = 0;
+  };
+  std::vector<IndexQuery> queries = context_->member_queries.at(query_index);
+  queries.push_back(context_->queries[query_index]);
+  const auto pending = std::make_shared<PendingResults>();
+  pending->results.resize(queries.size());
+  const auto on_result = [self = shared_from_this(), pending, query_index](size_t index,
+                                                                           Result<IndexHits> hits) {
+    std::vector<Result<IndexHits>>& results = pending->results;
+    results[index] = std::move(hits);
+    if (++pending->finished_count != results.size()) {
+      return;
+    }
+    if (const auto failure = std::ranges::find(results, false, &Result<IndexHits>::has_value);
+        failure != results.end()) {
+      self->receive_result(query_index, {std::move(*failure)});
+      return;
+    }
+    QueryResult result{std::move(results.back())};
+    for (Result<IndexHits>& member_hits : std::span(results).first(results.size() - 1)) {
+      result.member_hits.push_back(std::move(*member_hits));
+    }
+    self->receive_result(query_index, std::move(result));
+  };
+  submit_searches(context_->engine, context_->text_workers, snapshots, queries, context_->deadline,
+                  on_result);
 }
 
 ScanAttempt::ScanAttempt(std::shared_ptr<const ScanContext> context, std::vector<ScannedShard> shards,
@@ -68,20 +108,31 @@ void ScanAttempt::confirm() {
   is_confirmed_ = true;
   auto results = std::exchange(withheld_results_, {});
   lock.unlock();
-  for (auto& [query_index, hits] : results) {
-    send_reply(query_index, std::move(hits));
+  for (auto& [query_index, result] : results) {
+    send_reply(query_index, std::move(result));
   }
 }
 
-void ScanAttempt::receive_result(size_t query_index, Result<IndexHits> hits) {
+void ScanAttempt::receive_result(size_t query_index, QueryResult result) {
   if (const MutexLock lock(mutex_); !is_confirmed_) {
-    withheld_results_.emplace_back(query_index, std::move(hits));
+    withheld_results_.emplace_back(query_index, std::move(result));
     return;
   }
-  send_reply(query_index, std::move(hits));
+  send_reply(query_index, std::move(result));
 }
 
-void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
+bool ScanAttempt::conflicts_with_writes(size_t query_index, const QueryResult& result) const {
+  for (size_t index = 0; index < result.member_hits.size(); ++index) {
+    if (has_conflict(conflicts_->writes, context_->member_queries.at(query_index)[index],
+                     result.member_hits[index])) {
+      return true;
+    }
+  }
+  return has_conflict(conflicts_->writes, context_->queries[query_index], result.hits);
+}
+
+void ScanAttempt::send_reply(size_t query_index, QueryResult result) const {
+  Result<IndexHits>& hits = result.hits;
   const auto has_invalid_hits = [&](const ScannedShard& shard) {
     return has_drifted(shard) ||
            (hits && context_->queries[query_index].collapse && has_hit_without_digest(shard, *hits));
@@ -98,7 +149,7 @@ void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
     start(context_, std::move(shards), query_index, 1, conflicts_)->confirm();
     return;
   }
-  if (conflicts_ && has_conflict(conflicts_->writes, context_->queries[query_index], hits)) {
+  if (conflicts_ && conflicts_with_writes(query_index, result)) {
     conflicts_->on_conflict(query_index);
     return;
   }
@@ -115,6 +166,11 @@ void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
   if (hits) {
     reply.excluded = exclusions_;
     reply.hits = convert_index_hits(context_->queries[query_index], std::move(*hits));
+    for (IndexHits& member_hits : result.member_hits) {
+      for (SearchHit& hit : convert_index_hits(context_->queries[query_index], std::move(member_hits))) {
+        reply.hits.emplace_back(std::move(hit)).is_member = true;
+      }
+    }
   } else {
     for (const ScannedShard& shard : shards_) {
       reply.excluded.push_back(

@@ -1,9 +1,12 @@
 // Scans one fixed set of snapshots, and replies to each query as it ends.
 #pragma once
 
+#include <map>
+
 #include "index/scan_engine.h"
 #include "replica/scan/scan_reply_stream.h"
 #include "replica/scan/write_conflicts.h"
+#include "replica/selection/text_search.h"
 #include "replica/selection/text_workers.h"
 
 namespace driftless {
@@ -15,6 +18,8 @@ struct ScanContext {
   std::vector<IndexQuery> queries;
   TimePoint deadline;
   std::shared_ptr<ScanReplyStream> replies;
+  // By the index of a query that has any: those of SearchRequest::member_searches.
+  std::map<size_t, std::vector<IndexQuery>> member_queries;
 };
 
 struct ScannedShard {
@@ -32,7 +37,7 @@ struct ConflictCheck {
 };
 
 // Thread-safe. It withholds its replies until it is confirmed, and sends none if it never is.
-class ScanAttempt {
+class ScanAttempt : public std::enable_shared_from_this<ScanAttempt> {
  public:
   // Runs query_count of the context's queries, from first_query_index on. conflicts is null if every shard
   // has a fence or no unstable write.
@@ -48,8 +53,15 @@ class ScanAttempt {
   void confirm();
 
  private:
-  void receive_result(size_t query_index, Result<IndexHits> hits);
-  void send_reply(size_t query_index, Result<IndexHits> hits) const;
+  struct QueryResult {
+    Result<IndexHits> hits;              // An error if any member query has one.
+    std::vector<IndexHits> member_hits;  // Parallel to the member queries, or empty.
+  };
+
+  void submit_with_members(const std::vector<SelectedShard>& snapshots, size_t query_index);
+  void receive_result(size_t query_index, QueryResult result);
+  bool conflicts_with_writes(size_t query_index, const QueryResult& result) const;
+  void send_reply(size_t query_index, QueryResult result) const;
 
   const std::shared_ptr<const ScanContext> context_;
   const std::vector<ScannedShard> shards_;
@@ -59,7 +71,7 @@ class ScanAttempt {
   std::vector<ShardExclusion> exclusions_;
   Mutex mutex_;
   bool is_confirmed_ GUARDED_BY(mutex_) = false;
-  std::vector<std::pair<size_t, Result<IndexHits>>> withheld_results_ GUARDED_BY(mutex_);
+  std::vector<std::pair<size_t, QueryResult>> withheld_results_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless

@@ -83,10 +83,17 @@ Status start_scan(ScanService& service, const proto::ScanRequest& request, const
                       now + std::chrono::milliseconds(request.timeout_ms()),
                       replies};
   for (DecodedScanQuery& query : *queries) {
+    std::vector<MemberSearch> member_searches = std::move(query.request.member_searches);
     IndexQuery& index_query = context.queries.emplace_back(convert_scan_query(now, std::move(query)));
     index_query.restrictions = service.host.get_restrictions();
     index_query.is_cancelled = replies->get_cancellation(context.queries.size() - 1);
     index_query.late_max_distance = replies->get_late_max_distance(context.queries.size() - 1);
+    for (MemberSearch& search : member_searches) {
+      IndexQuery& member_query = context.member_queries[context.queries.size() - 1].emplace_back(index_query);
+      member_query.filter_text = std::make_shared<const std::string>(std::move(search.filter));
+      member_query.k = search.k;
+      member_query.group_keys = std::move(search.group_keys);
+    }
   }
   service.reply_streams[request.scan_id()] = replies;
   start_fenced_scan(service.fences, request, std::make_shared<const ScanContext>(std::move(context)));
