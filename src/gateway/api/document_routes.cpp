@@ -7,8 +7,7 @@
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/documents/document_write.h"
-#include "gateway/routing/replica_call.h"
-#include "gateway/selection/shard_selection.h"
+#include "gateway/selection/passage_fetch.h"
 #include "proto/document.pb.h"
 #include "schema/passage.h"
 
@@ -56,14 +55,7 @@ Task<Result<std::string>> serve_document(const GatewayContext& context, const Ap
   if (!page_request) {
     co_return tl::unexpected(page_request.error());
   }
-  const auto read_page = [&] {
-    const ShardId shard =
-        context.topology_source.get_shard_map().find_document_shard(page_request->document_id());
-    page_request->set_shard(to_underlying(shard));
-    return call_any_replica<proto::DocumentPageResponse>(
-        context, shard, *page_request, Clock::now() + kShardReadTimeout, kShardReadHedgeDelay);
-  };
-  Result<proto::DocumentPageResponse> reply = co_await repeat_after_split(context, read_page);
+  Result<proto::DocumentPageResponse> reply = co_await read_document_page(context, *page_request);
   if (!reply) {
     co_return tl::unexpected(reply.error());
   }

@@ -10,7 +10,6 @@
 #include "common/passages/layout_json.h"
 #include "common/passages/stored_text.h"
 #include "gateway/api/search_json.h"
-#include "words/text/highlighter.h"
 
 namespace driftless {
 namespace {
@@ -44,7 +43,8 @@ void append_content(std::string& output, const SearchHit& hit, HitFields fields)
   }
 }
 
-Status append_hit(std::string& output, const SearchHit& hit, const AnswerFormat& format) {
+void append_hit(std::string& output, const SearchHit& hit, const AnswerFormat& format,
+                std::string_view highlights) {
   const HitFields fields = format.fields;
   const size_t start_offset = output.size();
   if (fields.has_field(HitFields::kId)) {
@@ -72,14 +72,11 @@ Status append_hit(std::string& output, const SearchHit& hit, const AnswerFormat&
     fmt::format_to(std::back_inserter(output), R"(,"group_index":{})", *hit.group_index);
   }
   append_content(output, hit, fields);
-  if (format.highlighter != nullptr) {
-    DRIFTLESS_RETURN_IF_ERROR(append_highlights(output, *format.highlighter, hit.text.view()));
-  }
+  output += highlights;
   // The brace replaces the first comma, if there is one.
   output.resize(std::max(output.size(), start_offset + 1));
   output[start_offset] = '{';
   output += '}';
-  return {};
 }
 
 }  // namespace
@@ -117,7 +114,8 @@ Result<std::string> format_search_answer(const SearchAnswer& answer, const Answe
   output += R"({"hits":[)";
   for (const SearchHit& hit : answer.hits) {
     output += &hit == answer.hits.data() ? "" : ",";
-    DRIFTLESS_RETURN_IF_ERROR(append_hit(output, hit, format));
+    append_hit(output, hit, format,
+               format.highlights.empty() ? std::string_view() : format.highlights[&hit - answer.hits.data()]);
     if (output.size() > expected_bytes) {  // An escaped character takes up to six bytes.
       DRIFTLESS_RETURN_IF_ERROR(memory.try_resize(answer_bytes + output.size()));
     }

@@ -2,13 +2,12 @@
 #pragma once
 
 #include <boost/json/fwd.hpp>
+#include <span>
 #include <string>
 
 #include "search/search_types.h"
 
 namespace driftless {
-
-class Highlighter;
 
 // The members of a hit that a reply has.
 class HitFields {
@@ -40,10 +39,10 @@ struct AnswerFormat {
   HitFields fields;
   bool shows_versions = true;
   Duration elapsed{};
-  Highlighter* highlighter = nullptr;  // Optional.
+  std::span<const std::string> highlights;  // Empty, or a JSON member for each hit.
 };
 
-// Fails if memory cannot grow by the size of the result, or if the highlighter fails.
+// Fails if memory cannot grow by the size of the result.
 [[nodiscard]] Result<std::string> format_search_answer(const SearchAnswer& answer, const AnswerFormat& format,
                                                        MemoryReservation& memory);
 

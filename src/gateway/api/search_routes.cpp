@@ -14,6 +14,7 @@
 #include "gateway/search/search_metrics.h"
 #include "gateway/search/search_service.h"
 #include "gateway/selection/change_audit.h"
+#include "gateway/selection/passage_highlights.h"
 #include "query/filter_cost.h"
 #include "security/rate_limiter.h"
 #include "words/text/highlighter.h"
@@ -176,13 +177,24 @@ class SearchHandler {
  private:
   Task<Result<std::string>> format_answer(const SearchCall& call, const SearchAnswer& answer,
                                           TimePoint start_time) {
-    return run_sized_work(context_, call.highlighter ? SIZE_MAX : count_hit_bytes(answer.hits),
-                          [&call, &answer, start_time] {
-                            return format_search_answer(answer,
-                                                        {call.fields, call.caller.may_see_versions(),
-                                                         Clock::now() - start_time, call.highlighter.get()},
-                                                        *call.memory);
-                          });
+    Result<std::vector<std::string>> highlights;
+    if (call.highlighter) {
+      std::vector<HighlightedPassage> passages;
+      passages.reserve(answer.hits.size());
+      for (const SearchHit& hit : answer.hits) {
+        passages.push_back({hit.id, hit.text.view()});
+      }
+      highlights =
+          co_await highlight_passages(context_, *call.highlighter, passages, call.caller.mandatory_filter);
+      if (!highlights) {
+        co_return tl::unexpected(highlights.error());
+      }
+    }
+    co_return co_await run_sized_work(context_, count_hit_bytes(answer.hits), [&] {
+      return format_search_answer(
+          answer, {call.fields, call.caller.may_see_versions(), Clock::now() - start_time, *highlights},
+          *call.memory);
+    });
   }
 
   // Searches under the binder's schema.

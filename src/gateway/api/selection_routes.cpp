@@ -8,6 +8,7 @@
 #include "gateway/api/passage_page_json.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/selection_request.h"
+#include "gateway/selection/passage_highlights.h"
 #include "gateway/selection/passage_listing.h"
 #include "gateway/write/request_records.h"
 #include "words/text/characters.h"
@@ -21,15 +22,21 @@ constexpr uint32_t kDefaultListLimit = 100;
 constexpr auto kListFields = std::to_array<std::string_view>(
     {"filter", "contains", "excludes", "match", "scope", "sort", "highlight", "limit", "cursor"});
 
-Result<std::string> format_list_page(const Selection& selection, const PassagePage& page,
-                                     const Caller& caller, const ShardMap& shard_map) {
-  std::vector<std::string> highlights;
-  if (selection.has_highlights) {
-    Highlighter highlighter(read_text_conditions(selection.filter), "");
-    for (const proto::StoredPassage& passage : page.passages) {
-      DRIFTLESS_RETURN_IF_ERROR(append_highlights(highlights.emplace_back(), highlighter, passage.text()));
-    }
+Task<Result<std::vector<std::string>>> highlight_page(const GatewayContext& context,
+                                                      const Selection& selection, const PassagePage& page,
+                                                      const Caller& caller) {
+  Highlighter highlighter(read_text_conditions(selection.filter), "");
+  std::vector<HighlightedPassage> passages;
+  passages.reserve(page.passages.size());
+  for (const proto::StoredPassage& passage : page.passages) {
+    passages.push_back({passage.id(), passage.text()});
   }
+  co_return co_await highlight_passages(context, highlighter, passages, caller.mandatory_filter);
+}
+
+Result<std::string> format_list_page(const Selection& selection, const PassagePage& page,
+                                     const Caller& caller, const ShardMap& shard_map,
+                                     const std::vector<std::string>& highlights) {
   const std::string next_cursor =
       format_next_cursor(selection, page.is_last ? "" : page.positions[page.passages.size() - 1]);
   return format_passage_page(page, caller, shard_map, R"("next_cursor":)" + next_cursor, highlights);
@@ -52,10 +59,17 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
   if (!page) {
     co_return tl::unexpected(page.error());
   }
-  co_return co_await run_sized_work(
-      context, selection->has_highlights ? SIZE_MAX : memory.get_byte_count(), [&] {
-        return format_list_page(*selection, *page, request.caller, context.topology_source.get_shard_map());
-      });
+  Result<std::vector<std::string>> highlights;
+  if (selection->has_highlights) {
+    highlights = co_await highlight_page(context, *selection, *page, request.caller);
+    if (!highlights) {
+      co_return tl::unexpected(highlights.error());
+    }
+  }
+  co_return co_await run_sized_work(context, memory.get_byte_count(), [&] {
+    return format_list_page(*selection, *page, request.caller, context.topology_source.get_shard_map(),
+                            *highlights);
+  });
 }
 
 template <JsonRouteHandler ServeChange>

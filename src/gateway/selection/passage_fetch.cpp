@@ -85,6 +85,17 @@ Task<Result<std::vector<proto::StoredPassage>>> fetch_leading_passages(const Gat
                        to_underlying(shard));
 }
 
+Task<Result<proto::DocumentPageResponse>> read_document_page(const GatewayContext& context,
+                                                             proto::DocumentPageRequest request) {
+  const auto read_page = [&] {
+    const ShardId shard = context.topology_source.get_shard_map().find_document_shard(request.document_id());
+    request.set_shard(to_underlying(shard));
+    return call_any_replica<proto::DocumentPageResponse>(
+        context, shard, request, Clock::now() + kShardReadTimeout, kShardReadHedgeDelay);
+  };
+  co_return co_await repeat_after_split(context, read_page);
+}
+
 Task<Status> fetch_page_texts(const GatewayContext& context, PassagePage& page, MemoryReservation& memory) {
   Status status;
   size_t round_size = kFirstRoundPassageCount;

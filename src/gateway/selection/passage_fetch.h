@@ -1,4 +1,5 @@
-// Reads the texts and metadata of selected passages by their versions. The context must have a topology.
+// Reads the texts and metadata of selected passages by their versions or their document. The context must
+// have a topology.
 #pragma once
 
 #include <span>
@@ -6,6 +7,7 @@
 
 #include "common/concurrency/memory_budget.h"
 #include "gateway/gateway_context.h"
+#include "proto/document.pb.h"
 #include "proto/write.pb.h"
 
 namespace driftless {
@@ -21,6 +23,10 @@ struct PassagePage {
 Task<Result<std::vector<proto::StoredPassage>>> fetch_leading_passages(const GatewayContext& context,
                                                                        ShardId shard,
                                                                        std::span<const Version> versions);
+
+// Sends request, which needs no shard, to that of its document.
+Task<Result<proto::DocumentPageResponse>> read_document_page(const GatewayContext& context,
+                                                             proto::DocumentPageRequest request);
 
 // Completes a page whose passages have only IDs and versions. A page of large passages ends early. memory
 // grows by the texts.

@@ -24,8 +24,7 @@ std::vector<TextRange> merge_overlaps(std::vector<TextRange> ranges) {
 
 }  // namespace
 
-Highlighter::Highlighter(const proto::TextConditions& conditions, std::string_view query)
-    : has_document_scope_(conditions.has_document_scope()) {
+Highlighter::Highlighter(const proto::TextConditions& conditions, std::string_view query) {
   add_phrases(conditions.expression(), /*is_negated=*/false);
   const proto::Phrase query_phrase = tokenize_phrase(phrases_.empty() ? query : "");
   for (const proto::PhraseWord& word : query_phrase.words()) {
@@ -52,10 +51,14 @@ void Highlighter::add_phrases(const proto::TextExpression& expression, bool is_n
   }
 }
 
-Result<std::vector<TextRange>> Highlighter::find_ranges(std::string_view stored_text) {
+Result<Highlights> Highlighter::find_highlights(std::string_view stored_text,
+                                                std::span<const std::string> successors) {
   const std::vector<TextRange> tokens = graph_.locate_tokens(stored_text);
+  for (const std::string& successor : successors) {
+    graph_.append_passage(successor);
+  }
   std::vector<TextRange> ranges;
-  std::vector<TextRange> unfinished_ranges;
+  bool depends_on_successor = false;
   for (TokenNode start = 0; start < tokens.size(); ++start) {
     graph_.visit_tokens(start, [&](std::string_view token, TokenNode end) {
       if (query_words_.contains(absl::string_view(token.data(), token.size()))) {
@@ -65,9 +68,9 @@ Result<std::vector<TextRange>> Highlighter::find_ranges(std::string_view stored_
     for (const proto::Phrase& phrase : phrases_) {
       bool is_unfinished = false;
       if (const std::optional<TokenNode> end = find_phrase_end(phrase, start, is_unfinished)) {
-        ranges.push_back({tokens[start].begin, tokens[*end - 1].end});
-      } else if (is_unfinished) {
-        unfinished_ranges.push_back({tokens[start].begin, tokens.back().end});
+        ranges.push_back({tokens[start].begin, tokens[std::min<size_t>(*end, tokens.size()) - 1].end});
+      } else {
+        depends_on_successor |= is_unfinished;
       }
     }
     if (step_count_ > kMaxStepCount) {
@@ -78,8 +81,7 @@ Result<std::vector<TextRange>> Highlighter::find_ranges(std::string_view stored_
           kMaxStepCount);
     }
   }
-  // A passage that matches without a whole phrase has one that continues in the next passage.
-  return merge_overlaps(std::move(ranges.empty() && !has_document_scope_ ? unfinished_ranges : ranges));
+  return Highlights{merge_overlaps(std::move(ranges)), depends_on_successor};
 }
 
 std::optional<TokenNode> Highlighter::find_phrase_end(const proto::Phrase& phrase, TokenNode start,
@@ -112,15 +114,13 @@ std::optional<TokenNode> Highlighter::find_phrase_end(const proto::Phrase& phras
   return std::ranges::min(nodes_);
 }
 
-Status append_highlights(std::string& output, Highlighter& highlighter, std::string_view stored_text) {
-  return highlighter.find_ranges(stored_text).map([&](const std::vector<TextRange>& ranges) {
-    output += R"(,"highlights":[)";
-    for (const TextRange& range : ranges) {
-      fmt::format_to(std::back_inserter(output), R"({}{{"start":{},"end":{}}})",
-                     &range == ranges.data() ? "" : ",", range.begin, range.end);
-    }
-    output += ']';
-  });
+std::string format_highlights(std::span<const TextRange> ranges) {
+  std::string output = R"(,"highlights":[)";
+  for (const TextRange& range : ranges) {
+    fmt::format_to(std::back_inserter(output), R"({}{{"start":{},"end":{}}})",
+                   &range == ranges.data() ? "" : ",", range.begin, range.end);
+  }
+  return output + ']';
 }
 
 }  // namespace driftless

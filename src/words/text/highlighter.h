@@ -4,12 +4,18 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <optional>
+#include <span>
 
 #include "common/result.h"
 #include "proto/words.pb.h"
 #include "words/text/token_graph.h"
 
 namespace driftless {
+
+struct Highlights {
+  std::vector<TextRange> ranges;      // Ascending, and without overlaps.
+  bool depends_on_successor = false;  // A further passage may complete a phrase.
+};
 
 // Serves one reply. Not thread-safe.
 class Highlighter {
@@ -18,9 +24,11 @@ class Highlighter {
   // none, it marks the words of query, apart from English stop words.
   Highlighter(const proto::TextConditions& conditions, std::string_view query);
 
-  // Returns ascending ranges without overlaps. Fails with kInvalidArgument once all calls together have taken
-  // too many steps, which needs long phrases and texts that repeat their words.
-  [[nodiscard]] Result<std::vector<TextRange>> find_ranges(std::string_view stored_text);
+  // successors are the stored texts that follow in the document, as far as they are known. Fails with
+  // kInvalidArgument once all calls together have taken too many steps, which needs long phrases and texts
+  // that repeat their words.
+  [[nodiscard]] Result<Highlights> find_highlights(std::string_view stored_text,
+                                                   std::span<const std::string> successors = {});
 
  private:
   void add_phrases(const proto::TextExpression& expression, bool is_negated);
@@ -30,15 +38,13 @@ class Highlighter {
 
   std::vector<proto::Phrase> phrases_;
   absl::flat_hash_set<std::string> query_words_;
-  bool has_document_scope_;
   TokenGraph graph_;
   std::vector<TokenNode> nodes_;
   std::vector<TokenNode> next_nodes_;
   size_t step_count_ = 0;
 };
 
-// Appends `,"highlights":[{"start":S,"end":E},...]`.
-[[nodiscard]] Status append_highlights(std::string& output, Highlighter& highlighter,
-                                       std::string_view stored_text);
+// Returns `,"highlights":[{"start":S,"end":E},...]`.
+std::string format_highlights(std::span<const TextRange> ranges);
 
 }  // namespace driftless

@@ -10,12 +10,14 @@ namespace driftless {
 namespace {
 
 // Returns text with each highlight in brackets.
-std::string mark_text(std::string_view text, std::string_view match, std::string_view query = "") {
+std::string mark_text(std::string_view text, std::string_view match, std::string_view query = "",
+                      const std::vector<std::string>& successors = {}) {
   proto::TextConditions conditions;
   if (!match.empty()) {
     *conditions.mutable_expression() = parse_match(match).value();
   }
-  const std::vector<TextRange> ranges = Highlighter(conditions, query).find_ranges(text).value();
+  const std::vector<TextRange> ranges =
+      Highlighter(conditions, query).find_highlights(text, successors).value().ranges;
   std::string marked;
   for (uint32_t offset = 0; !text.empty(); ++offset) {
     const std::string_view rest = text;
@@ -55,7 +57,8 @@ TEST(HighlighterTest, follows_hyphens_symbols_and_page_labels) {
 }
 
 TEST(HighlighterTest, marks_the_start_of_a_phrase_that_leaves_the_passage) {
-  EXPECT_EQ(mark_text("Upon a change of", "\"change of control\""), "Upon a [change of]");
+  EXPECT_EQ(mark_text("Upon a change of", "\"change of control\"", "", {"control."}), "Upon a [change of]");
+  EXPECT_EQ(mark_text("Upon a change of", "\"change of control\"", "", {"law."}), "Upon a change of");
   EXPECT_EQ(mark_text("A change of control or a change", "\"change of control\""),
             "A [change of control] or a change");
 }
