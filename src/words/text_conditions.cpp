@@ -11,6 +11,7 @@
 #include "words/text/match_parser.h"
 #include "words/text/phrase.h"
 #include "words/text/phrase_operators.h"
+#include "words/text/strokes.h"
 
 namespace driftless {
 namespace {
@@ -84,6 +85,29 @@ bool is_valid_expression(const proto::TextExpression& expression) {
       return is_valid_expression(expression.negation());
     default:
       return false;
+  }
+}
+
+void remove_phrase_strokes(proto::Phrase& phrase) {
+  for (proto::PhraseWord& word : *phrase.mutable_words()) {
+    if (!std::ranges::all_of(word.token(), absl::ascii_isascii)) {
+      word.set_token(remove_strokes(word.token()));
+    }
+  }
+}
+
+void remove_expression_strokes(proto::TextExpression& expression) {
+  if (expression.has_phrase()) {
+    remove_phrase_strokes(*expression.mutable_phrase());
+  } else if (expression.has_proximity()) {
+    std::ranges::for_each(*expression.mutable_proximity()->mutable_first(), remove_phrase_strokes);
+    std::ranges::for_each(*expression.mutable_proximity()->mutable_second(), remove_phrase_strokes);
+  } else if (expression.has_negation()) {
+    remove_expression_strokes(*expression.mutable_negation());
+  } else {
+    auto* operands =
+        expression.has_conjunction() ? expression.mutable_conjunction() : expression.mutable_disjunction();
+    std::ranges::for_each(*operands->mutable_operands(), remove_expression_strokes);
   }
 }
 
@@ -174,6 +198,7 @@ Result<TextConditions> detach_text_conditions(std::string_view& filter) {
                       "the text conditions of a filter of {} bytes are malformed", filter.size());
   }
   DRIFTLESS_RETURN_IF_ERROR(check_fields_known(conditions));
+  remove_expression_strokes(*conditions.mutable_expression());
   filter.remove_prefix(begin + size_bytes);
   return conditions;
 }

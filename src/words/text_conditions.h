@@ -45,7 +45,8 @@ inline bool has_text_conditions(std::string_view filter) {
   return filter.starts_with('+');
 }
 
-// Removes the conditions from the front of filter, which leaves its JSON text.
+// Removes the conditions from the front of filter, which leaves its JSON text. Their tokens then have the
+// form of a TokenGraph, so do not attach them again.
 [[nodiscard]] Result<TextConditions> detach_text_conditions(std::string_view& filter);
 // Returns the conditions of a result of attach_text_conditions() in this process. They may be empty.
 TextConditions read_text_conditions(std::string_view filter);

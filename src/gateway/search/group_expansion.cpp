@@ -46,9 +46,9 @@ Result<std::string> add_filter(std::string_view filter, std::string_view added_f
   if (!has_text_conditions(filter)) {
     return combine_filters(filter, added_filter);
   }
-  return detach_text_conditions(filter).map([&](TextConditions conditions) {
-    const std::string wall = conditions.wall();
-    return attach_text_conditions(std::move(conditions), combine_filters(filter, added_filter), wall);
+  std::string_view json_text = filter;
+  return detach_text_conditions(json_text).map([&](const TextConditions& /*conditions*/) {
+    return std::string(filter.begin(), json_text.begin()) + combine_filters(json_text, added_filter);
   });
 }
 

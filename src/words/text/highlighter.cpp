@@ -2,6 +2,7 @@
 
 #include "embedding/model/stop_words.h"
 #include "words/text/phrase.h"
+#include "words/text/strokes.h"
 
 namespace driftless {
 namespace {
@@ -29,7 +30,7 @@ Highlighter::Highlighter(const proto::TextConditions& conditions, std::string_vi
   const proto::Phrase query_phrase = tokenize_phrase(phrases_.empty() ? query : "");
   for (const proto::PhraseWord& word : query_phrase.words()) {
     if (std::ranges::count(kEnglishStopWords, word.token()) == 0 && word.token() != kBarrierToken) {
-      query_words_.insert(word.token());
+      query_words_.insert(remove_strokes(word.token()));
     }
   }
 }

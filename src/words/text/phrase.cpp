@@ -6,7 +6,7 @@ namespace driftless {
 
 proto::Phrase tokenize_phrase(std::string_view text) {
   TokenGraph graph;
-  graph.append_passage(text);
+  graph.append_excerpt(text);
   TokenNode begin = 0;
   TokenNode end = graph.get_last_node();
   // Text that is copied from a hit may start or end with a barrier.

@@ -8,6 +8,7 @@
 namespace driftless {
 
 // The result may have no word.
+// The tokens keep their strokes, which a node of release 0.3.0 needs. detach_text_conditions() removes them.
 proto::Phrase tokenize_phrase(std::string_view text);
 
 }  // namespace driftless

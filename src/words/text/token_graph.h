@@ -41,7 +41,8 @@ class TokenGraph {
   void clear();
   // Appends the tokens of a stored text. No token continues from the passage before.
   void append_passage(std::string_view stored_text);
-  // The same without jumps and their joins, for an excerpt whose columns are incomplete.
+  // The same for a phrase, or for an excerpt whose columns are incomplete. It adds no jumps, and keeps
+  // strokes.
   void append_excerpt(std::string_view text);
   // Replaces the tokens by those of a stored text, and returns the range of each in that text. It is slower.
   std::vector<TextRange> locate_tokens(std::string_view stored_text);

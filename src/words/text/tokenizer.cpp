@@ -16,6 +16,7 @@
 #include "index/intrinsics.h"
 #include "words/text/characters.h"
 #include "words/text/page_labels.h"
+#include "words/text/strokes.h"
 #include "words/text/text_columns.h"
 #include "words/text/token_graph.h"
 
@@ -118,10 +119,11 @@ class TokenGraph::Tokenizer {
   explicit Tokenizer(TokenGraph& graph, std::vector<TextRange>* token_ranges = nullptr)
       : graph_(graph), token_ranges_(token_ranges), byte_count_(graph.token_offsets_.back()) {}
 
-  void read_passage(std::string_view stored_text, bool reads_columns = true) {
+  void read_passage(std::string_view stored_text, bool is_excerpt = false) {
+    keeps_strokes_ = is_excerpt;
     const std::string_view text = remove_margins(stored_text);
     const std::vector<std::string_view> column_gaps =
-        reads_columns ? find_column_gaps(text) : std::vector<std::string_view>();
+        is_excerpt ? std::vector<std::string_view>() : find_column_gaps(text);
     for (const std::string_view gap : column_gaps) {
       column_edges_.insert(column_edges_.end(), {{gap.begin(), /*ends_line=*/true}, {gap.end()}});
     }
@@ -405,7 +407,11 @@ class TokenGraph::Tokenizer {
     } else if (state_ == State::kBetweenTokens && hyphenated_word_ && !hyphenated_word_->has_line_break) {
       hyphenated_word_.reset();
     }
-    append_code_point(code_point < 0x80 ? kWordBytes[code_point] : code_point);
+    if (code_point < 0x80) {
+      append_code_point(kWordBytes[code_point]);
+    } else {
+      append_code_point(keeps_strokes_ ? code_point : remove_stroke(code_point));
+    }
     state_ = State::kInWord;
   }
 
@@ -536,6 +542,7 @@ class TokenGraph::Tokenizer {
   std::vector<TextRange>* const token_ranges_;
   uint32_t code_point_count_ = 0;  // Only with token_ranges_.
   size_t byte_count_;              // Including those of the unfinished token.
+  bool keeps_strokes_ = false;
   State state_ = State::kBetweenTokens;
   int32_t digit_separator_ = 0;
   std::vector<int32_t> marks_;
@@ -552,7 +559,7 @@ void TokenGraph::append_passage(std::string_view stored_text) {
 }
 
 void TokenGraph::append_excerpt(std::string_view text) {
-  Tokenizer(*this).read_passage(text, /*reads_columns=*/false);
+  Tokenizer(*this).read_passage(text, /*is_excerpt=*/true);
 }
 
 std::vector<TextRange> TokenGraph::locate_tokens(std::string_view stored_text) {
