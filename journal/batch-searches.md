@@ -20,7 +20,7 @@ clauses where three would find 74%.
 A node can prune that scan only up to the last hit of its farthest group, so one rare group would make it score all rows of a frequent one. The groups are therefore divided
 among up to 16 searches. Documents are small, and share one. Beyond 16 groups, a rare and a very frequent one can still meet, and the search may then be refused as too expensive.
 
-The two steps read at different times. The gateway starts again if a group's best distance has changed, or unless a [repetition](bug-910-regrouped-passage-omitted.md) finds the same hits.
+The two steps read at different times, so since cluster version 2 the second [finds the groups too](bug-910-regrouped-passage-omitted.md). Before, the gateway starts again if a group's best distance has changed, or unless a [repetition](bug-910-regrouped-passage-omitted.md) finds the same hits.
 If a document has hits in two searches, it also requires the same versions.
 
 ## `fields`

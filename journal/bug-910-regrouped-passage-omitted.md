@@ -27,11 +27,17 @@ The gateway repeats all of these searches, concurrently, and starts over unless 
 Requiring the same hits was too strict. An independent tester (a model) got a 503 for 28 of 30 searches of 3,000 hits beside plain inserts. The second round is now the answer if it has every hit
 of the first, or a full group of better ones. Only the groups' best hits, and the hits of a document that two searches share, must be the same.
 
-One case remains: a passage that changes its group at least three times during one search, at the right moments, escapes both rounds. For a plain passage with
-`collapse: document`, two changes suffice. A test in `tests/known_bugs` shows that with a proxy that moves the passage before each search.
+That left a passage which changes its group three times during one search, or a plain passage twice with `collapse: document`. More rounds only raise the number of changes that it takes.
 
-More rounds only raise the number of changes that it takes, because each search may see another state of a shard. A fix needs all searches of a request to read one state, or each shard to report the
-matches that were written between them. Both change the requests and replies of a search, and neither has been built.
+In cluster version 2, the second search therefore has the searches for the members as parts, and a node runs all of them on the same snapshots. The answer comes from that search alone. It is repeated only
+if it finds a group that the first did not. The two rounds remain for cluster version 1.
+
+| Option | Outcome |
+|---|---|
+| Let each shard report whether a passage was rewritten between the searches | Not built. One busy passage anywhere would fail all grouped searches. |
+| Check with a plain search up to the last group's distance | Not built. A large group can have millions of such hits. |
+| Start over with the search for the groups after a new group | It got a 503 in the test, whose passage moves back each time. |
+| **Continue with the groups that the joint search has found** | Chosen |
 
 ## Cost
 
@@ -43,8 +49,14 @@ busy machine, and the builds ran alternately.
 | `document` | 1.89, 1.82, 1.64 | 3.22, 2.14, 2.32 |
 | A field with 100 values | 2.37, 2.38, 2.28 | 4.71, 3.78, 3.97 |
 
-Other searches are unchanged.
+The joint search saves a round. This is the same measurement on two shards, on a busy machine:
+
+| Search | Two rounds | Joint search |
+|---|---|---|
+| Without `collapse` | 0.99, 1.41, 1.52 | 1.13, 1.24, 1.04 |
+| `document` | 2.87, 4.07, 4.36 | 2.51, 3.35, 2.85 |
+| A field with 100 values | 4.70, 6.58, 6.85 | 3.06, 3.94, 3.90 |
 
 ## Tests
 
-`test_hits_per_group_omits_no_passage_that_changes_its_group` and `test_hits_per_group_answers_while_inserts_land_among_its_hits` in `tests/api/test_equal_values.py`.
+`test_hits_per_group_omits_no_passage_that_changes_its_group` and `test_hits_per_group_answers_while_inserts_land_among_its_hits` in `tests/api/test_equal_values.py`. `tests/search/test_regrouped_passages.py` moves a passage before each search.
