@@ -23,6 +23,9 @@ constexpr milliseconds kFirstListingTimeout{50};
 constexpr size_t kMaxFirstStepDocumentBytes = size_t{2} << 20;
 // One step is replicated and stored while the previous one is indexed.
 constexpr size_t kMaxPendingLargeStepCount = 3;
+// A step of more is pending alone. A replica applies waiting entries together, and would look stalled
+// meanwhile.
+constexpr size_t kMaxPipelinedStepBytes = size_t{4} << 20;
 // A smaller step that ends its change does not count. Those of a full queue equal one large step.
 constexpr size_t kMaxSmallStepPassageCount = 128;
 constexpr size_t kMaxSmallStepBytes = size_t{16} << 10;
@@ -216,7 +219,10 @@ Result<std::optional<ChangeRunner::PlannedStep>> ChangeRunner::plan_next_step(co
   const bool is_large = !is_last || !change.rule->get_document_id().empty() ||
                         plan.candidates.versions.size() > kMaxSmallStepPassageCount ||
                         payload.size() > kMaxSmallStepBytes || planned->cost_bytes > kMaxSmallStepCostBytes;
-  return PlannedStep{std::move(payload), is_large, std::move(blocked_keys)};
+  const size_t weight = payload.size() + planned->cost_bytes > kMaxPipelinedStepBytes
+                            ? kMaxPendingLargeStepCount
+                            : size_t{is_large};
+  return PlannedStep{std::move(payload), weight, std::move(blocked_keys)};
 }
 
 void ChangeRunner::propose_step(ShardId shard, Plan plan, Result<std::optional<PlannedStep>> result) {
@@ -237,8 +243,8 @@ void ChangeRunner::propose_step(ShardId shard, Plan plan, Result<std::optional<P
     return;
   }
   ++run.pending_step_count;
-  run.pending_large_step_count += step->is_large ? 1 : 0;
-  if (step->is_large) {
+  run.pending_large_step_count += step->large_step_weight;
+  if (step->large_step_weight != 0) {
     ++run.large_step_count;
     run.large_step_time = Clock::now();
   }
@@ -260,7 +266,7 @@ void ChangeRunner::finish_step(ShardId shard, const PlannedStep& step, const Sta
   }
   ShardRun& run = runs_.at(shard);
   --run.pending_step_count;
-  run.pending_large_step_count -= step.is_large ? 1 : 0;
+  run.pending_large_step_count -= step.large_step_weight;
   run.has_failed |= !status;
   // A step that was out of date is planned again at once. Any other failure waits for the timer.
   if (status || status.error().code == ErrorCode::kConflict) {

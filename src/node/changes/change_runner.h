@@ -42,7 +42,7 @@ class ChangeRunner {
   };
   struct PlannedStep {
     std::string payload;
-    bool is_large = false;
+    size_t large_step_weight = 0;           // How many large steps it counts as.
     std::vector<std::string> blocked_keys;  // Their writes wait until the step has ended.
   };
   struct ShardRun {
