@@ -22,6 +22,8 @@ A batch counts four deleted passages as one put, in an amendment too. The same r
 The survey refuses an update that would write over 32 MiB of one document's texts again, which is twice the limit of a document write. A document of over 2 MiB is no longer part of the start, and the gateway
 waits for a step for the whole 10 s. The update above gets a 400 after 1.5 s.
 
+A document within the limits can still take over 10 s on a starved node: see [largest-requests.md](largest-requests.md).
+
 | Option for such a document, not built | Why not |
 |---|---|
 | A timeout that grows with the document | The profile had no dominant function, and the shard would still lose its primary and its other writes. |

@@ -23,8 +23,8 @@ constexpr milliseconds kFirstListingTimeout{50};
 constexpr size_t kMaxFirstStepDocumentBytes = size_t{2} << 20;
 // One step is replicated and stored while the previous one is indexed.
 constexpr size_t kMaxPendingLargeStepCount = 3;
-// A step of more is pending alone. A replica applies waiting entries together, and would look stalled
-// meanwhile.
+// No step follows a larger one until that is applied. A replica applies waiting entries together, and would
+// look stalled meanwhile.
 constexpr size_t kMaxPipelinedStepBytes = size_t{4} << 20;
 // A smaller step that ends its change does not count. Those of a full queue equal one large step.
 constexpr size_t kMaxSmallStepPassageCount = 128;
