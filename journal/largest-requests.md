@@ -27,7 +27,8 @@ None of these caused an eviction. One update of 3 million passages, among them t
 No step now follows one of over 4 MiB until that is applied.
 
 That is not enough on a starved node. An update of only the large documents and lists then ran three times. Twice it took 57 s, and the slowest put 8 s. The other run shared its cores with an audit's final
-checks: a replica was evicted, puts timed out, and the update got a 503 and continued. Apart, the documents delayed a put by 2.7 s, and the lists by 1.0 s. Why they take longer together is unknown.
+checks: a replica was evicted, puts timed out, and the update got a 503 and continued. Apart, the documents delayed a put by 2.7 s, and the lists by 1.0 s. In a profile of a put that took 6 s,
+the apply threads had 23% of the node's processor time. The word index, the text packs and other work that the preceding load had left took most of the rest.
 A document changes in one entry, so only lower limits on a document would bound that entry further.
 
 The first run also showed that the new check of an update's texts read a long document once for each match. The survey now reads it once.
