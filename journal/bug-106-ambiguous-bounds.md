@@ -53,6 +53,13 @@ near it, the filter of the undecided rows is built once with its cheap condition
 
 There, 13 of 30,000 mixed searches got the 400. That is too few for the p99, but nearly half of the misses that the objective allows. The benchmark now follows the manual, and writes its amounts with a decimal point.
 
+## Amounts with cents
+
+An interval of consecutive months also held the fractions between them, so `11907.5` got the 400 under `gte 11901`, and `skip_unreadable` dropped it. Each month of five or six digits now has its own interval.
+On 20,000 passages, that raised the median search with `gte 11901, lt 21900` from 1.14, 1.28 and 1.07 ms to 1.89, 1.95 and 2.09 ms. Days would take up to 440,000 intervals, so they keep theirs.
+
+The 400 for a whole amount such as 11907 cannot go. It is also January 1907, the two readings disagree, and a delete may not rest on a guess.
+
 ## Tests
 
 `tests/api/test_ambiguous_bounds.py`. `test_a_range_matches_the_readable_dates_in_it` expected a bound such as 9998 to match undeclared dates, against the manual, and now expects the 400.

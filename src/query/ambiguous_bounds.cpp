@@ -23,6 +23,7 @@ struct IntegerInterval {
 constexpr int kNeverYear = 9999;
 constexpr std::array kUsualYearRanges{IntegerInterval{1800, 2200},
                                       IntegerInterval{kNeverYear, kNeverYear + 1}};
+constexpr int64_t kMaxMonthNumber = 999912;
 constexpr int kLeapYear = 2000;
 constexpr int64_t kMaxRunLength = 400;  // The years of one range.
 constexpr int64_t kMaxDayRunLength = 31;
@@ -170,6 +171,13 @@ void add_integers(std::vector<AttributeInterval>& intervals, const IntegerInterv
     return NumberInterval::make_point(parse_decimal(std::to_string(number)).value_or(Decimal()));
   };
   const int64_t last = integers.end - 1;
+  // An interval of kNumber also holds fractions, which are no dates. Days are too many for an interval each.
+  if (last > kNeverYear && last <= kMaxMonthNumber) {
+    for (int64_t number = integers.begin; number <= last; ++number) {
+      add_numbers(intervals, {AttributeType::kNumber}, make_point(number));
+    }
+    return;
+  }
   add_numbers(intervals, {last <= kNeverYear ? AttributeType::kFourDigitNumber : AttributeType::kNumber},
               {make_point(integers.begin).begin, make_point(last).end});
 }
