@@ -10,6 +10,7 @@
 #include "replication/line_outcomes.h"
 #include "replication/split_state.h"
 #include "storage/changes/change_applier.h"
+#include "storage/changes/change_rule.h"
 
 namespace driftless {
 namespace {
@@ -33,7 +34,8 @@ bool adds_data(const proto::WriteBatch& batch) {
                              [](const proto::DocumentMutation& line) {
                                return line.has_replacement() && !line.is_redacted();
                              }) ||
-         (start.definition().has_update() && !start.shard_versions().empty());
+         (start.definition().has_update() && !start.shard_versions().empty() &&
+          !is_delete_mark_update(start.definition()));
 }
 
 Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch batch, bool is_disk_full,

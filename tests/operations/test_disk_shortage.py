@@ -140,6 +140,36 @@ def test_deletes_shrink_the_vector_files_of_a_full_disk(start_cluster, sample_pa
     assert cluster.client.count_passages() == 1000
 
 
+def test_sync_deletes_on_a_full_disk(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2, replicas=1, nodes=1, gateways=1, controllers=1)
+    directory = tmp_path / "contracts"
+    directory.mkdir()
+    for index in range(6):
+        (directory / f"{index}.txt").write_text(f"Contract number {index}")
+    cluster.run_command("load", "--documents", directory, "--sync")
+    cluster.client.put_passage("plain", "Rent", {"n": 1})
+    with DiskFaults(cluster, "node-0") as faults:
+        faults.set_rule("below-reserve", "database", errno.ENOSPC)
+        wait_for_shortage(cluster, "2 shards refuse writes")
+        wait_until(lambda: send_put(cluster).status == 429, "the primary knows that its disk is full")
+        initial_count = cluster.client.count_passages()
+        (directory / "0.txt").unlink()
+        cluster.run_command("load", "--documents", directory, "--sync")
+        assert cluster.client.count_passages() == initial_count - 1
+        fill_disk(faults)
+        mark = {
+            "filter": {"n": 1},
+            "set": {"document_load": ["a", "deleting-0"]},
+            "dry_run": True,
+        }
+        wait_until(
+            lambda: (
+                b"too full to mark 1 passages" in cluster.client.send_request("POST", "/v1/update", mark).body
+            ),
+            "marks leave half of the reserve",
+        )
+
+
 def test_update_starts_on_no_shard_while_one_is_full(start_cluster):
     cluster = start_cluster(shards=2, replicas=1, nodes=2, gateways=1, controllers=1)
     client = cluster.client

@@ -12,7 +12,8 @@
 
 namespace driftless {
 
-Status mark_documents(GatewayClient& client, std::span<const ListedDocument* const> documents) {
+Status mark_documents(GatewayClient& client, std::span<const ListedDocument* const> documents,
+                      std::set<std::string>& unmarked_ids) {
   constexpr size_t kIdsPerUpdate = 500;
   constexpr size_t kMarkBytes = 4;
   const std::string mark = std::string(kDeleteMarkPrefix) + encode_hex(generate_random_bytes(kMarkBytes));
@@ -22,6 +23,7 @@ Status mark_documents(GatewayClient& client, std::span<const ListedDocument* con
     if (!document->load_id.empty()) {
       const bool is_full = document->metadata.size() + mark.size() + sizeof(R"([,""])") > kMaxMetadataBytes;
       ids_by_group[{document->load_id, is_full}].push_back(document->id);
+      unmarked_ids.insert(document->id);
     }
   }
   for (const auto& [group, all_ids] : ids_by_group) {
@@ -40,6 +42,9 @@ Status mark_documents(GatewayClient& client, std::span<const ListedDocument* con
         update["remove"] = boost::json::array{kSourceField};
       }
       DRIFTLESS_RETURN_IF_ERROR(send_write(client, {"POST", "/v1/update", format_json(update)}).body);
+      for (const std::string& id : ids) {
+        unmarked_ids.erase(id);
+      }
     }
   }
   return {};

@@ -336,7 +336,12 @@ Status DocumentFileLoader::apply_deletes(const InputLister& list_inputs) {
   if (planned_documents.empty()) {
     return {};
   }
-  DRIFTLESS_RETURN_IF_ERROR(mark_documents(client_, planned_documents));
+  std::set<std::string> unmarked_ids;
+  Status mark_status = mark_documents(client_, planned_documents, unmarked_ids);
+  // A full disk takes only so many marks. Deleting those documents lets an erasure make room for the others.
+  if (!mark_status && mark_status.error().code != ErrorCode::kOverloaded) {
+    return mark_status;
+  }
   // Another load may have stored a file that was added after this one had listed the files.
   const Result<InputFiles> current_inputs = list_inputs();
   DRIFTLESS_RETURN_IF_ERROR(current_inputs);
@@ -354,10 +359,13 @@ Status DocumentFileLoader::apply_deletes(const InputLister& list_inputs) {
       }
     }
   }
-  std::set<std::string, std::less<>> rejected_ids;
+  std::set<std::string, std::less<>> rejected_ids(unmarked_ids.begin(), unmarked_ids.end());
   for (const bool is_second_pass : {false, true}) {
     std::vector<const ListedDocument*> documents = list_documents(returned_ids);
     std::erase_if(documents, [&](const ListedDocument* document) {
+      if (unmarked_ids.contains(document->id)) {
+        return true;
+      }
       const auto mail_id = mail_ids.find(document);
       return mail_id == mail_ids.end() ? is_second_pass
                                        : !is_second_pass || rejected_ids.contains(mail_id->second);
@@ -376,7 +384,7 @@ Status DocumentFileLoader::apply_deletes(const InputLister& list_inputs) {
     DRIFTLESS_RETURN_IF_ERROR(deleted_count);
     deleted_count_ += *deleted_count;
   }
-  return {};
+  return mark_status;
 }
 
 }  // namespace driftless

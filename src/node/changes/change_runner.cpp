@@ -179,7 +179,8 @@ Result<std::optional<ChangeRunner::PlannedStep>> ChangeRunner::plan_next_step(co
     return std::nullopt;
   }
   RunningChange& change = queue->get_changes()[*change_index];
-  if (is_disk_full && change.rule->is_update() && !cache.get_blocked_documents().has_unplanned_keys()) {
+  if (is_disk_full && change.rule->is_update() && !change.rule->marks_deletes() &&
+      !cache.get_blocked_documents().has_unplanned_keys()) {
     return make_error(ErrorCode::kOverloaded, "the update waits for disk space");
   }
   if (plan.change_id.empty()) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/cluster_version.h"
+#include "common/files/disk_reserve.h"
 #include "common/hash.h"
 #include "common/limits.h"
 #include "common/passages/document_id.h"
@@ -141,9 +142,17 @@ Result<size_t> check_new_metadata(const ShardView& view, ChangeCache& cache,
   return checked_count;
 }
 
+// A mark stores its passage again, like any update. Marks may take half of the reserve.
+uint64_t compute_max_mark_count(const proto::NodeResources& resources) {
+  constexpr uint64_t kBytesPerMark = 2048;
+  const uint64_t min_free_bytes = compute_disk_reserve_bytes(resources.disk_size_bytes()) / 2;
+  return (std::max(resources.disk_free_bytes(), min_free_bytes) - min_free_bytes) / kBytesPerMark;
+}
+
+// max_mark_count is set if the shard's disks are full.
 Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
-                                                const FilterChangeSurveyRequest& request, bool is_disk_full,
-                                                TimePoint deadline) {
+                                                const FilterChangeSurveyRequest& request,
+                                                std::optional<uint64_t> max_mark_count, TimePoint deadline) {
   DRIFTLESS_RETURN_IF_ERROR(data.check_restore_finished());
   const auto view = create_shard_view(data);
   DRIFTLESS_RETURN_IF_ERROR(view);
@@ -160,7 +169,7 @@ Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
       response.outcome().progress().stage() != proto::FilterChangeProgress::UNKNOWN) {
     return response;
   }
-  if (is_disk_full && request.definition().has_update()) {
+  if (max_mark_count && request.definition().has_update() && !is_delete_mark_update(request.definition())) {
     return make_full_disk_error(ShardId{request.shard()});
   }
   const Result<ChangeRulePointer> rule = ChangeRule::parse(request.definition());
@@ -175,6 +184,12 @@ Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
   response.set_match_count(versions.size());
   if (!(*rule)->is_update()) {
     return response;
+  }
+  if (max_mark_count && versions.size() > *max_mark_count) {
+    return make_error(
+        ErrorCode::kOverloaded,
+        "the disks of shard {} are too full to mark {} passages for their delete: the limit is {}",
+        request.shard(), versions.size(), *max_mark_count);
   }
   const std::span<const Version> unchecked(std::ranges::upper_bound(versions, request.after_version()),
                                            versions.end());
@@ -279,12 +294,14 @@ void ChangeService::handle_survey(FilterChangeSurveyRequest request,
         const bool is_awaiting_split =
             has_cluster_version(ClusterVersion::kRelease040) &&
             find_requested_stage(host_.get_view(), ShardId{request.shard()}) == proto::SPLIT_SEALED;
-        const bool is_disk_full = host_.is_disk_full(ShardId{request.shard()});
+        const auto max_mark_count = host_.is_disk_full(ShardId{request.shard()})
+                                        ? std::optional(compute_max_mark_count(host_.get_resources()))
+                                        : std::nullopt;
         readers_.submit(
-            [deadline, is_awaiting_split, is_disk_full, memory = std::move(memory), data = std::move(data),
+            [deadline, is_awaiting_split, max_mark_count, memory = std::move(memory), data = std::move(data),
              request = std::move(request), reply = std::move(reply)]() mutable {
               Result<FilterChangeSurveyResponse> response =
-                  survey_shard(*data, request, is_disk_full, deadline);
+                  survey_shard(*data, request, max_mark_count, deadline);
               if (response) {
                 response->set_is_awaiting_split(is_awaiting_split);
               }

@@ -9,6 +9,7 @@
 #include "common/passages/document_id.h"
 #include "query/undecided_values.h"
 #include "schema/document_attributes.h"
+#include "schema/document_source.h"
 #include "schema/passage.h"
 
 namespace driftless {
@@ -52,6 +53,11 @@ class LongFilterCache {
 
 }  // namespace
 
+bool is_delete_mark_update(const proto::FilterChangeDefinition& definition) {
+  const std::string& assignments = definition.update().assignments();
+  return has_delete_mark(assignments) && parse_metadata(assignments).size() == 1;
+}
+
 Result<ChangeRulePointer> ChangeRule::parse(const proto::FilterChangeDefinition& definition) {
   static LongFilterCache cache;
   Result<std::shared_ptr<const Filter>> filter = cache.parse_filter(
@@ -72,6 +78,7 @@ Result<ChangeRulePointer> ChangeRule::parse(const proto::FilterChangeDefinition&
   }
   rule->document_id_ = definition.document_id();
   rule->is_update_ = definition.has_update();
+  rule->marks_deletes_ = is_delete_mark_update(definition);
   rule->reports_ids_ = definition.reports_ids();
   rule->awaits_declarations_ = definition.awaits_declarations();
   for (const Condition& condition : rule->filter_->conditions) {

@@ -13,6 +13,10 @@
 
 namespace driftless {
 
+// Whether it is the update with which a sync marks documents before it deletes them. A full disk accepts
+// that.
+bool is_delete_mark_update(const proto::FilterChangeDefinition& definition);
+
 // A parsed FilterChangeDefinition. Immutable.
 class ChangeRule {
  public:
@@ -35,6 +39,8 @@ class ChangeRule {
   bool is_update() const { return is_update_; }
   bool reports_ids() const { return reports_ids_; }
   bool awaits_declarations() const { return awaits_declarations_; }
+  // See is_delete_mark_update().
+  bool marks_deletes() const { return marks_deletes_; }
 
  private:
   std::shared_ptr<const Filter> filter_;
@@ -45,6 +51,7 @@ class ChangeRule {
   bool is_update_ = false;
   bool reports_ids_ = false;
   bool awaits_declarations_ = false;
+  bool marks_deletes_ = false;
   boost::json::object assignments_;
   absl::flat_hash_set<std::string> changed_fields_;  // From encode_field().
 };
