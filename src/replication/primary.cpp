@@ -69,7 +69,8 @@ void Primary::receive_response(const std::string& sender_node, const proto::Repl
     member->log_wait_intervals = 0;
     member->apply_wait_intervals = 0;
   }
-  if (response.has_apply_queue_advanced()) {
+  // A long queue evicts no member, but writes must not begin to wait for it either.
+  if (response.has_apply_queue_advanced() && member->is_in_sync) {
     member->apply_wait_intervals = 0;
   }
   if (member->is_installing_snapshot && !response.is_installing_snapshot()) {

@@ -187,6 +187,19 @@ TEST_P(WritePressure, of_a_load_evicts_only_a_member_whose_apply_queue_stands_st
   expect_recovery();
 }
 
+TEST_P(WritePressure, of_a_long_apply_queue_delays_the_admission_of_a_member) {
+  run_writes(seconds(1));
+  const std::string node = nodes[0] == get_configuration().primary() ? nodes[1] : nodes[0];
+  get_node(node).set_min_apply_delay(seconds(30));
+  run_writes(seconds(8));
+  ASSERT_FALSE(is_admitted(node));
+  get_node(node).set_apply_queue_shared(true);
+  run_writes(seconds(8));
+  const proto::ReplicaReport report = get_node(get_configuration().primary()).get_replica()->get_report();
+  EXPECT_EQ(std::ranges::count(report.stalled_nodes(), node), 1);
+  EXPECT_FALSE(is_admitted(node));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, WritePressure, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
