@@ -25,8 +25,11 @@ The [write window](bug-1003-load-evicts-healthy-replicas.md) shortens the queue,
 | With the window | 2,000 | 0 of 216 | 0 of 30 |
 | | 4,000 | 0 of 179 | 1 of 23 |
 | | 1 | 8 of 275 | 3 of 34 |
+| A member with a long apply queue is not admitted | 1 | 12 of 282; 6 of 290 | 4 of 34 |
 
-Not tried: admitting a replica by its node's backlog in seconds, and keeping tickets valid across successive epochs of one primary.
+In the last run, the apply thread got only 22% to 32% of its node's core. The word index, the layouts and the packs took most of the rest. So one long task, such as a pack with the training of its dictionary, may explain the waits.
+
+Not tried: giving the apply threads more of a core during a load, admitting a replica by its node's backlog in seconds, and keeping tickets valid across successive epochs of one primary.
 
 ## Cost
 
