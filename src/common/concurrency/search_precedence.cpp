@@ -13,6 +13,7 @@ constexpr Duration kMinRunDuration = std::chrono::milliseconds(1);
 constexpr Duration kYieldPollInterval = std::chrono::microseconds(300);
 
 std::atomic<bool> has_saturated_scan_threads = false;
+std::atomic<TimePoint> last_search_time = TimePoint::min();
 thread_local TimePoint yield_deadline;
 thread_local TimePoint next_yield_time;
 
@@ -24,6 +25,14 @@ void set_scan_threads_saturated(bool is_saturated) {
 
 bool are_scan_threads_saturated() {
   return has_saturated_scan_threads.load(std::memory_order_relaxed);
+}
+
+void record_answered_search(TimePoint now) {
+  last_search_time.store(now, std::memory_order_relaxed);
+}
+
+bool is_serving_searches(TimePoint now) {
+  return last_search_time.load(std::memory_order_relaxed) > now - std::chrono::seconds(1);
 }
 
 void set_yield_deadline(TimePoint deadline) {

@@ -12,6 +12,10 @@ namespace driftless {
 void set_scan_threads_saturated(bool is_saturated);
 bool are_scan_threads_saturated();
 
+// Whether this process has answered a search in the last second. Thread-safe.
+void record_answered_search(TimePoint now);
+bool is_serving_searches(TimePoint now);
+
 // yield_to_searches() pauses the calling thread only before this time, which is initially in the past.
 void set_yield_deadline(TimePoint deadline);
 

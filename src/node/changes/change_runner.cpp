@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "common/concurrency/pacer.h"
+#include "common/concurrency/search_precedence.h"
+#include "common/metrics.h"
 #include "node/changes/indexed_matches.h"
 
 namespace driftless {
@@ -31,6 +34,28 @@ constexpr size_t kMaxSmallStepPassageCount = 128;
 constexpr size_t kMaxSmallStepBytes = size_t{16} << 10;
 constexpr size_t kMaxSmallStepCostBytes = size_t{64} << 10;
 constexpr size_t kScannedVersionCount = 65536;
+// A shard takes a paced step after this time even without a turn. A gateway gives up after 10 s without one.
+constexpr milliseconds kMaxTurnWait{2000};
+// Of a paced step, on all replicas.
+constexpr milliseconds kPacedStepProcessorTime{20};
+
+StepLimits get_paced_step_limits() {
+  return {.passage_count = 512, .text_bytes = size_t{128} << 10, .cost_bytes = size_t{128} << 10};
+}
+
+// The first steps of a change are not paced, nor are those that writes wait for.
+bool should_pace_step(const ReplicaData& data, const proto::ShardState& state) {
+  return is_serving_searches(Clock::now()) && state.filter_changes(0).cursor() != 0 &&
+         !data.store->get_change_cache().get_blocked_documents().has_unplanned_keys();
+}
+
+void wait_for_step_budget() {
+  static prometheus::Counter& counter = get_counter(
+      "node_paced_change_steps_total", "Steps of changes by filter that have yielded to searches");
+  counter.Increment();
+  Pacer::get_instance().wait_for_budget(WorkPriority::kBulkWrite, kPacedStepProcessorTime,
+                                        Clock::now() + kMaxTurnWait / 4);
+}
 
 std::string encode_record(proto::FilterChangeRecord record) {
   proto::LogRecord entry;
@@ -102,6 +127,29 @@ bool ChangeRunner::is_throttled(ShardId shard, const ShardRun& run) const {
   return data && !data->store->get_change_cache().get_blocked_documents().has_unplanned_keys();
 }
 
+// A step that cannot commit does not keep the turn.
+bool ChangeRunner::is_turn_taken() const {
+  return std::ranges::any_of(runs_, [now = Clock::now()](const auto& entry) {
+    const ShardRun& run = entry.second;
+    return run.has_turn && (run.is_planning || now < run.large_step_time + kMaxTurnWait);
+  });
+}
+
+void ChangeRunner::end_turn(ShardRun& run) {
+  if (run.pending_step_count > 0 || !std::exchange(run.has_turn, false)) {
+    return;
+  }
+  std::multimap<TimePoint, ShardId> waiting_shards;
+  for (const auto& [shard, other_run] : runs_) {
+    if (&other_run != &run && !other_run.has_failed) {
+      waiting_shards.emplace(other_run.large_step_time, shard);
+    }
+  }
+  for (auto entry = waiting_shards.begin(); entry != waiting_shards.end() && !is_turn_taken(); ++entry) {
+    continue_changes(entry->second);
+  }
+}
+
 void ChangeRunner::continue_changes(ShardId shard) {
   if (const auto found = runs_.find(shard); found != runs_.end()) {
     const ShardRun& run = found->second;
@@ -117,18 +165,30 @@ void ChangeRunner::continue_changes(ShardId shard) {
     }
   }
   const ReplicaDriver* driver = host_.find_replica(shard);
-  if (driver == nullptr || !driver->is_primary() || !driver->get_data() ||
-      driver->get_data()->store->get_state().filter_changes().empty()) {
+  const auto state = driver != nullptr && driver->is_primary() && driver->get_data()
+                         ? driver->get_data()->store->share_state()
+                         : nullptr;
+  if (!state || state->filter_changes().empty()) {
     std::erase_if(runs_,
                   [&](const auto& run) { return run.first == shard && run.second.pending_step_count == 0; });
     return;
   }
   ShardRun& run = runs_[shard];
+  const bool is_paced = should_pace_step(*driver->get_data(), *state);
+  if (is_paced && (run.pending_step_count > 0 ||
+                   (is_turn_taken() && Clock::now() < run.large_step_time + kMaxTurnWait))) {
+    return;
+  }
+  run.has_turn |= is_paced;
   run.is_planning = true;
   planners_.submit(
       [this, shard, data = driver->get_data(), plan = std::move(run.plan),
-       is_disk_full = host_.is_disk_full(shard)]() mutable {
-        Result<std::optional<PlannedStep>> result = plan_next_step(*data, plan, is_disk_full);
+       is_disk_full = host_.is_disk_full(shard), is_paced]() mutable {
+        if (is_paced) {
+          wait_for_step_budget();
+        }
+        Result<std::optional<PlannedStep>> result =
+            plan_next_step(*data, plan, is_disk_full, is_paced ? get_paced_step_limits() : StepLimits());
         loop_.post([this, shard, plan = std::move(plan), result = std::move(result)]() mutable {
           propose_step(shard, std::move(plan), std::move(result));
         });
@@ -150,9 +210,8 @@ std::optional<ChangeRunner::PlannedStep> ChangeRunner::plan_revocation(const pro
   return std::nullopt;
 }
 
-Result<std::optional<ChangeRunner::PlannedStep>> ChangeRunner::plan_next_step(const ReplicaData& data,
-                                                                              Plan& plan,
-                                                                              bool is_disk_full) const {
+Result<std::optional<ChangeRunner::PlannedStep>> ChangeRunner::plan_next_step(
+    const ReplicaData& data, Plan& plan, bool is_disk_full, const StepLimits& limits) const {
   const auto view = create_shard_view(data);
   DRIFTLESS_RETURN_IF_ERROR(view);
   const proto::ShardState& state = (*view)->get_state();
@@ -202,7 +261,8 @@ Result<std::optional<ChangeRunner::PlannedStep>> ChangeRunner::plan_next_step(co
     }
   }
   std::vector<std::string> blocked_keys = cache.get_blocked_documents().take_unplanned_keys();
-  Result<StepPlan> planned = plan_step(**view, *queue, cache, *change_index, plan.candidates, blocked_keys);
+  Result<StepPlan> planned =
+      plan_step(**view, *queue, cache, *change_index, plan.candidates, blocked_keys, limits);
   const size_t blocked_key_count = planned ? planned->blocked_key_count : 0;
   cache.get_blocked_documents().return_unplanned_keys(std::span(blocked_keys).subspan(blocked_key_count));
   blocked_keys.resize(blocked_key_count);
@@ -236,10 +296,12 @@ void ChangeRunner::propose_step(ShardId shard, Plan plan, Result<std::optional<P
       spdlog::warn("shard {}: a change by filter waits: {}", to_underlying(shard), result.error().message);
     }
     run.has_failed = true;
+    end_turn(run);
     return;
   }
   std::optional<PlannedStep>& step = *result;
   if (!step) {
+    end_turn(run);
     loop_.post_after(kIndexWaitInterval, [this, shard] { continue_changes(shard); });
     return;
   }
@@ -269,6 +331,7 @@ void ChangeRunner::finish_step(ShardId shard, const PlannedStep& step, const Sta
   --run.pending_step_count;
   run.pending_large_step_count -= step.large_step_weight;
   run.has_failed |= !status;
+  end_turn(run);
   // A step that was out of date is planned again at once. Any other failure waits for the timer.
   if (status || status.error().code == ErrorCode::kConflict) {
     continue_changes(shard);

@@ -54,12 +54,17 @@ class ChangeRunner {
     // The proposed large steps, and the time of the last one.
     size_t large_step_count = 0;
     TimePoint large_step_time;
+    bool has_turn = false;  // From the planning of a paced step until no step is pending.
   };
 
   // Returns no step if the call has to be repeated. With is_disk_full, an update takes only the steps that
   // writes wait for.
-  Result<std::optional<PlannedStep>> plan_next_step(const ReplicaData& data, Plan& plan,
-                                                    bool is_disk_full) const;
+  Result<std::optional<PlannedStep>> plan_next_step(const ReplicaData& data, Plan& plan, bool is_disk_full,
+                                                    const StepLimits& limits) const;
+  // Searches wait for the unapplied steps of every shard that they scan. Beside them, the node's shards
+  // therefore take turns, with one small step each.
+  bool is_turn_taken() const;
+  void end_turn(ShardRun& run);
   // True if the shard's next step has to wait, because the node is short of memory or disk space.
   bool is_throttled(ShardId shard, const ShardRun& run) const;
   // Returns the entry that ends the first running change whose key has been revoked, if there is one.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/concurrency/search_precedence.h"
 #include "common/metrics.h"
 #include "search/scan_plan.h"
 
@@ -115,6 +116,7 @@ void ScanReplyStream::send_replies(std::vector<QueryReply> replies) {
   static prometheus::Counter& exclusion_counter =
       get_counter("node_excluded_shards_total",
                   "Shards that this node left out of the reply to a query that was not cancelled");
+  record_answered_search(start_time_);
   const ScanReplies message{std::move(replies), Clock::now() - start_time_};
   std::string payload = encode_scan_response(space_, message);
   message_counter.Increment();

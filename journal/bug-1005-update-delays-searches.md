@@ -1,0 +1,35 @@
+# Bug 1005: a large update made searches wait and fail
+
+## Found by
+
+A run on separate machines, by a model.
+
+## How it showed
+
+On four nodes of 65 million passages, at 1,000 searches/s, an update of half the passages raised p99 from 20 to about 600 ms, and a third or more of the searches were refused.
+
+## Cause
+
+A search fences a shard with a large unapplied entry, and waits until that is applied. Each primary kept three steps of 512 KiB pending, whatever the searches did, so a node had about 40 of them. A fence took 0.2 s on average.
+Bulk writes are paced, but the steps of a change were not.
+
+## Fix
+
+While a node answers searches, its primaries take turns with one step of at most 128 KiB each, and that step waits for the pacer's budget. A shard that has waited 2 s takes a step anyway, so the gateway sees progress.
+The first steps of a change, and those that writes wait for, are not paced. The steps keep their format.
+
+| 1,000 searches/s, one run each | p50 | p99 | Refused | Passages updated a second |
+|---|---|---|---|---|
+| No update | 8.5 ms | 20 ms | 0 | |
+| Before, 30 s | 75 ms | 504 ms | 33% | about 26,000 |
+| After, 40 s | 14 ms | 43 ms | 0 | about 26,000 |
+
+The second update had another filter, and followed a restart. [limits-on-full-nodes.md](limits-on-full-nodes.md) has the cluster.
+
+## Cost
+
+Without searches, the same cluster updated about 43,000 passages a second. Any search in the last second now selects the paced rate, even on a node with idle cores.
+
+## Tests
+
+`test_large_change_yields_to_searches_and_ends`.

@@ -1,0 +1,41 @@
+"""A change by filter takes small steps while its node answers searches."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from support.client import Client
+from support.metrics import read_node_metric
+from support.waiting import wait_until
+
+PASSAGE_COUNT = 12_000
+
+
+def test_large_change_yields_to_searches_and_ends(start_cluster):
+    cluster = start_cluster(shards=3, replicas=1, nodes=1, gateways=1, etcd_members=1)
+    client = cluster.client
+    text = "The rent is due. " * 40
+    client.load_passages(
+        [
+            {"id": f"p{index}", "text": f"{index} {text}", "metadata": {"kind": "lease"}}
+            for index in range(PASSAGE_COUNT)
+        ]
+    )
+    is_finished, answers = threading.Event(), []
+
+    def send_searches():
+        searcher = Client(cluster.urls[0])
+        while not is_finished.is_set():
+            answers.append(
+                searcher.send_request("POST", "/v1/search", {"query": "rent", "timeout_ms": 30_000}).status
+            )
+
+    with ThreadPoolExecutor(1) as executor:
+        searches = executor.submit(send_searches)
+        try:
+            wait_until(lambda: 200 in answers, "a search is answered")
+            cluster.run_command("update", "--filter=kind=lease", "--set=stage=signed", "--confirm")
+        finally:
+            is_finished.set()
+        searches.result()
+    assert cluster.run_command("count", "--filter=stage=signed").stdout.strip() == str(PASSAGE_COUNT)
+    assert read_node_metric(cluster, "node-0", "driftless_node_paced_change_steps_total") > 0
