@@ -16,7 +16,7 @@ No alert became active while document writes and updates timed out, a migration 
 
 ## Fix
 
-- Any write or read of one shard that fails after 3 s or more marks it, whoever gave up. A successful read clears only the mark of a read. Recording in each kind of write was rejected: the tester listed five sites, and the next would be forgotten.
+- Any write or read of one shard that fails after 3 s or more marks it, whoever gave up. A successful read clears only the mark of a read. That mark lasts 40 s: with 5 minutes, one failed count fired the alert on a healthy cluster. Recording in each kind of write was rejected: the tester listed five sites, and the next would be forgotten.
 - Restores, migrations, splits and etcd's members have a gauge and an alert each, since each needs another action. `status` lists the members of etcd.
 - A search with a status below 500 counts in `driftless_searches_invalid_total`, outside the objective.
 

@@ -203,3 +203,37 @@ def test_delayed_sync_deletes_no_attachment_of_a_renumbered_mail(workspace, wall
         )
     run_delayed_sync(workspace, lambda: None)
     assert workspace.list_documents()["room/2.eml/y.txt"] == {"matter": "falcon"}
+
+
+@pytest.mark.parametrize("delayed_write_number", [1, 2], ids=["mails", "attachments"])
+def test_delayed_write_of_a_temporary_copy_lifts_no_wall(workspace, walled_secret, delayed_write_number):
+    contents = []
+    for name, text in (("a.eml", "Jane settles."), ("b.eml", "Globex sells a mill.")):
+        mail = EmailMessage()
+        mail.set_content(f"Mail {name}")
+        mail.add_attachment(text, filename="terms.txt")
+        contents.append(mail.as_string())
+        workspace.write_file(f"room/{name}", contents[-1])
+    workspace.run_command(*SYNC_ARGUMENTS)
+    workspace.write_file("room/a.eml", contents[1])
+    workspace.write_file("room/b.eml", contents[0])
+    paths = []
+
+    def before_request(_, path):
+        paths.append(path)
+        if path == "/v1/documents" and paths.count(path) == delayed_write_number:
+            update_document(workspace, "room/a.eml/terms.txt", "matter=falcon")
+            workspace.run_command(*SYNC_ARGUMENTS)
+            shutil.move(workspace.directory / "room/b.eml", workspace.directory / "room/c.eml")
+
+    run_proxied_load(workspace, SYNC_ARGUMENTS, before_request)
+    workspace.run_command(*SYNC_ARGUMENTS)
+    assert workspace.list_documents()["room/c.eml/terms.txt"] == {"matter": "falcon"}
+    assert count_visible_passages(workspace, walled_secret, "Jane settles") == 0
+
+
+def test_sync_of_an_argument_replaces_the_value_of_its_last_load(workspace, walled_secret):
+    workspace.write_file("terms.txt", "Globex sells a mill.")
+    workspace.load_files("terms.txt", matter="heron")
+    workspace.load_files("terms.txt", "--sync", matter="null")
+    assert workspace.list_documents()["terms.txt"] == {"matter": None}

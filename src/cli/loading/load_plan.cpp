@@ -22,6 +22,12 @@ constexpr size_t kMaxUnconfirmedDeletePercent = 10;
 // Each link adds 34 bytes to the metadata.
 constexpr size_t kMaxLinkedOriginCount = 8;
 
+constexpr std::string_view kTemporaryIdPrefix = "moving-";
+
+bool is_temporary(const StoredFile& stored) {
+  return stored.id.starts_with(kTemporaryIdPrefix) && !stored.get_first_document().record.links.empty();
+}
+
 const std::string& get_stored_bytes(const StoredFile& stored) {
   return stored.get_first_document().record.bytes_digest;
 }
@@ -91,6 +97,20 @@ bool is_ahead_of_origin(const ListedDocument& copy, const ListedDocument& origin
       copy.text_hash != copy.record.copied_text_hash ||
       hash_undeclared_fields(parse_metadata(copy.metadata), file) != copy.record.copied_fields_hash;
   return has_changed && loses_changes(origin, copy, copy.record.copied_text_hash);
+}
+
+// Whether other has each amendment and update of document, which file has declared.
+bool has_all_changes(const ListedDocument* other, const ListedDocument& document, const SourceFile& file) {
+  if (other == nullptr || document.has_mixed_metadata || document.has_wall_on_id ||
+      (is_amended(document) && document.text_hash != other->text_hash)) {
+    return false;
+  }
+  json::object declared = parse_metadata(file.converted_metadata);
+  json::object other_fields = parse_metadata(other->metadata);
+  return std::ranges::all_of(parse_metadata(document.metadata), [&](const auto& member) {
+    return !is_user_field(member.key()) || declared[member.key()] == member.value() ||
+           other_fields[member.key()] == member.value();
+  });
 }
 
 // Whether an edit of file may keep a value of stored that a new document of file would lack.
@@ -198,7 +218,25 @@ class LoadPlanner {
       unidentified_file_ = &file;
     }
     declared_metadata_.insert(file.converted_metadata);
-    ++file_counts_[file.bytes_digest];
+    files_by_bytes_[file.bytes_digest].push_back(&file);
+  }
+
+  // A delayed run may store a temporary copy after another run has finished that move.
+  bool is_outdated_temporary_copy(const StoredFile& stored) const {
+    const auto files = files_by_bytes_.find(get_stored_bytes(stored));
+    if (!is_temporary(stored) || files == files_by_bytes_.end() || files->second.size() != 1) {
+      return false;
+    }
+    const auto replaces_copy = [&](const StoredFile* other) {
+      return !is_temporary(*other) && !was_copied_from(stored, *other) &&
+             std::ranges::all_of(stored.documents, [&](const auto& entry) {
+               return has_all_changes(other->find_document(entry.first), entry.second,
+                                      *files->second.front());
+             });
+    };
+    return std::ranges::any_of(stored.get_first_document().record.links, [&](const MoveLink& link) {
+      return std::ranges::any_of(list_copies(link.origin_key), replaces_copy);
+    });
   }
 
   void find_vacated_files() {
@@ -219,7 +257,8 @@ class LoadPlanner {
         });
       };
       const std::string& key = *vacated_keys_.insert(compute_file_key(stored)).first;
-      state.is_superseded = rules_.is_sync && std::ranges::any_of(list_copies(key), has_all_documents);
+      state.is_superseded = rules_.is_sync && (std::ranges::any_of(list_copies(key), has_all_documents) ||
+                                               is_outdated_temporary_copy(stored));
       if (!state.is_superseded) {
         vacated_files_[bytes_digest].push_back(&state);
       }
@@ -244,6 +283,11 @@ class LoadPlanner {
   std::vector<MoveLink> list_move_links(const StoredFile& origin, const ListedDocument& document) const {
     std::vector links{make_move_link(origin, document)};
     add_remaining_links(document, links);
+    // See is_outdated_temporary_copy().
+    if (is_temporary(origin) && !document.record.links.empty() &&
+        !vacated_keys_.contains(document.record.links.front().origin_key)) {
+      links.push_back(document.record.links.front());
+    }
     return links;
   }
 
@@ -414,8 +458,8 @@ class LoadPlanner {
       }
     }
     // A link supersedes its origin, which another file with these bytes may still need.
-    const bool links_all_origins =
-        file_counts_.at(state.file->bytes_digest) == 1 && state.origins.size() <= kMaxLinkedOriginCount;
+    const bool links_all_origins = files_by_bytes_.at(state.file->bytes_digest).size() == 1 &&
+                                   state.origins.size() <= kMaxLinkedOriginCount;
     for (const auto& [suffix, stored] : chosen_files) {
       const ListedDocument* document = stored->find_document(suffix);
       Predecessor& predecessor = state.predecessors[suffix] = {document, list_move_links(*stored, *document)};
@@ -690,7 +734,7 @@ class LoadPlanner {
     }
     // Each run chooses the same ID until the move is complete.
     const std::string id = fmt::format(
-        "moving-{:016x}",
+        "{}{:016x}", kTemporaryIdPrefix,
         hash_bytes(state.file->id, hash_bytes(state.predecessors.begin()->second.links.front().origin_key)));
     const auto found = states_.find(id);
     if (found != states_.end()) {
@@ -781,8 +825,8 @@ class LoadPlanner {
   absl::flat_hash_map<std::string, std::vector<StoredState*>> vacated_files_;
   absl::flat_hash_map<std::string, std::vector<WalledCopy>> walled_files_;
   absl::flat_hash_map<std::string, std::vector<const StoredFile*>> copies_;  // By MoveLink::origin_key.
-  absl::flat_hash_map<std::string, size_t> file_counts_;                     // By the digest of their bytes.
-  absl::flat_hash_map<std::string, const SourceFile*> undecided_files_;      // Likewise.
+  absl::flat_hash_map<std::string, std::vector<const SourceFile*>> files_by_bytes_;  // By their digest.
+  absl::flat_hash_map<std::string, const SourceFile*> undecided_files_;              // Likewise.
   absl::flat_hash_set<std::string> vacated_keys_;
   absl::flat_hash_set<std::string> declared_metadata_;
   absl::flat_hash_set<const SourceFile*> deferred_files_;

@@ -229,10 +229,12 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
   }
   DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_new_metadata(format_passage_id({id}), *metadata));
   Status status = check_replacement(line, id, *metadata);
-  // A given base may have values that no update has set, which are kept only where they hide more.
-  if ((!status || !line.amendment.base_metadata) && rules_.keeps_later_walls &&
-      !line.amendment.keeps_metadata && !get_base_metadata(line, id).empty() &&
-      is_file_line(line.has_id_list, line.metadata)) {
+  // A given base, or a document without a source, may have values that no update has set. Those are kept only
+  // where they hide more.
+  const bool keeps_updates =
+      rules_.keeps_later_walls && !line.amendment.base_metadata && !find_document_load(line.metadata).empty();
+  if ((!status || keeps_updates) && rules_.keeps_later_walls && !line.amendment.keeps_metadata &&
+      !get_base_metadata(line, id).empty() && is_file_line(line.has_id_list, line.metadata)) {
     if (Result<std::string> kept_metadata = keep_later_walls(line, id, *metadata)) {
       metadata = std::move(kept_metadata);
       status = {};

@@ -6,6 +6,8 @@ namespace driftless {
 namespace {
 
 constexpr Duration kFailureLifetime = std::chrono::minutes(5);
+// Below the minute after which the alert fires, so that it takes several failed reads.
+constexpr Duration kReadFailureLifetime = std::chrono::seconds(40);
 constexpr Duration kMinReportedDuration = std::chrono::seconds(3);
 
 }  // namespace
@@ -23,14 +25,15 @@ void WriteFailures::record_timeout(EventLoop& loop, ShardId shard, ShardCallKind
   }
   entry = {std::move(message), time, kind};
   publish_count(failures_.size());
-  loop.post_after(kFailureLifetime, [this, shard, time] {
-    const MutexLock expiry_lock(mutex_);
-    if (const auto failure = failures_.find(shard);
-        failure != failures_.end() && failure->second.time == time) {
-      failures_.erase(failure);
-      publish_count(failures_.size());
-    }
-  });
+  loop.post_after(kind == ShardCallKind::kRead ? kReadFailureLifetime : kFailureLifetime,
+                  [this, shard, time] {
+                    const MutexLock expiry_lock(mutex_);
+                    if (const auto failure = failures_.find(shard);
+                        failure != failures_.end() && failure->second.time == time) {
+                      failures_.erase(failure);
+                      publish_count(failures_.size());
+                    }
+                  });
 }
 
 void WriteFailures::record_success(ShardId shard, ShardCallKind kind) {

@@ -17,8 +17,8 @@ class WriteFailures {
  public:
   WriteFailures() { publish_count(0); }
 
-  // Ignores a call that ended within the time of a failover. The failure expires on loop after a few
-  // minutes, since no later call may come to clear it.
+  // Ignores a call that ended within the time of a failover. The failure expires on loop,
+  // since no later call may come to clear it.
   void record_timeout(EventLoop& loop, ShardId shard, ShardCallKind kind, TimePoint start_time,
                       std::string message);
   // A read does not clear the failure of a write.
