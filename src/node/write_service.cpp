@@ -159,7 +159,7 @@ void WriteService::finish_window_write(ShardId shard, TicketNumber ticket, bool 
 
 void WriteService::decide_ticket_requests() {
   if (const proto::NodeResources resources = host_.get_resources(); resources.disk_size_bytes() != 0) {
-    window_.set_free_disk_bytes(resources.disk_free_bytes());
+    window_.set_free_bytes(std::min(resources.disk_free_bytes(), resources.memory_free_bytes()));
   }
   window_.decide_requests(Clock::now());
   bulk_admission_.set_unsent_bytes(window_.get_waiting_bytes());

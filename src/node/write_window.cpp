@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kWindowDuration = std::chrono::seconds(1);
 // A node stores the writes of about three primaries, each up to four times until its flushes end.
-constexpr uint64_t kFreeDiskDivisor = 32;
+constexpr uint64_t kFreeBytesDivisor = 32;
 // A split copies about as fast as one write at a time, and so gains two thirds of that on a load.
 constexpr int kSplitPauseFactor = 2;
 // The gateway's timeout, less kMinRemainingTime. A shard with an older write is unavailable, and not busy.
@@ -104,8 +104,8 @@ void WriteWindow::finish_write(ShardId shard, TicketNumber ticket, bool is_appli
   }
 }
 
-void WriteWindow::set_free_disk_bytes(uint64_t free_bytes) {
-  max_bytes_per_s_ = free_bytes / kFreeDiskDivisor;
+void WriteWindow::set_free_bytes(uint64_t free_bytes) {
+  max_bytes_per_s_ = free_bytes / kFreeBytesDivisor;
 }
 
 }  // namespace driftless

@@ -49,8 +49,8 @@ class WriteWindow {
   // Also for a ticket that is returned, or whose write is refused. Ignores an unknown one.
   void finish_write(ShardId shard, TicketNumber ticket, bool is_applied, TimePoint now);
 
-  // Limits the rate of writes, so that a full disk is reported before its reserve is used up.
-  void set_free_disk_bytes(uint64_t free_bytes);
+  // Limits the rate of writes, so that a full disk or memory is reported before its reserve is used up.
+  void set_free_bytes(uint64_t free_bytes);
   size_t get_waiting_bytes() const { return waiting_bytes_; }
 
  private:

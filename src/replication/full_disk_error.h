@@ -8,7 +8,8 @@
 
 namespace driftless {
 
-inline constexpr std::string_view kFullDiskMessageSuffix = "are full, so it accepts only deletes";
+inline constexpr std::string_view kFullDiskMessageSuffix =
+    "are full, or its nodes lack memory, so it accepts only deletes";
 
 inline tl::unexpected<Error> make_full_disk_error(ShardId shard) {
   return make_error(ErrorCode::kOverloaded, "the disks of shard {} {}", to_underlying(shard),

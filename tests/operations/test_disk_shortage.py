@@ -1,10 +1,12 @@
-"""Work that does not fit on a node's disk is refused or waits, and the node stays in service."""
+"""Work that does not fit on a node's disk or in its memory is refused or waits, and the node stays in service."""
 
 import errno
 import itertools
 import shutil
+from pathlib import Path
 
 from support.disk_faults import DiskFaults
+from support.preload import preload_library
 from support.recovery import assert_passage_ids, write_passages
 from support.waiting import wait_until
 
@@ -168,6 +170,25 @@ def test_sync_deletes_on_a_full_disk(start_cluster, tmp_path):
             ),
             "marks leave half of the reserve",
         )
+
+
+def test_node_without_memory_refuses_puts_but_deletes(start_cluster, monkeypatch, tmp_path):
+    def set_available_memory(size_kib):
+        (tmp_path / "next").write_text(f"MemAvailable: {size_kib} kB\n")
+        (tmp_path / "next").rename(tmp_path / "meminfo")
+
+    preload_library(monkeypatch, Path(__file__).parents[1] / "search/fake_meminfo.c", tmp_path)
+    monkeypatch.setenv("FAKE_MEMINFO_PATH", str(tmp_path / "meminfo"))
+    set_available_memory(2**22)
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, controllers=1)
+    ids = write_passages(cluster, "old")
+    set_available_memory(0)
+    wait_for_shortage(cluster, "of memory to take more writes")
+    wait_until(lambda: send_put(cluster).status == 429, "a put is refused")
+    cluster.client.delete_passage(ids.pop())
+    set_available_memory(2**22)
+    wait_until(lambda: send_put(cluster).status == 200, "a put succeeds")
+    assert_passage_ids(cluster, ids | {"new"})
 
 
 def test_update_starts_on_no_shard_while_one_is_full(start_cluster):

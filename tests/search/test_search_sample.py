@@ -244,10 +244,15 @@ def test_sample_yields_memory_to_other_processes_by_default(start_cluster, passa
         (tmp_path / "next").write_text(f"MemFree: 0 kB\nMemAvailable: {size_kib} kB\n")
         (tmp_path / "next").rename(tmp_path / "meminfo")
 
+    cluster = start_cluster(shards=10, gateways=1, gateway_argument=["--sample-share=0.5"])
+    # Only the gateway gets the fake, because a node without memory refuses writes.
+    cluster.kill_processes("gateway-0")
     preload_library(monkeypatch, Path(__file__).with_name("fake_meminfo.c"), tmp_path)
     monkeypatch.setenv("FAKE_MEMINFO_PATH", str(tmp_path / "meminfo"))
     set_available_memory(2048)
-    client = start_cluster(shards=10, gateways=1, gateway_argument=["--sample-share=0.5"]).client
+    cluster.start_processes("gateway-0")
+    cluster.wait_until_verified()
+    client = cluster.client
     client.load_passages(copy_passages(passages, 8))
     wait_for_sample(client)
     # The fake does not subtract the sample, so a third of the sum is half of the available memory.

@@ -12,8 +12,11 @@ namespace {
 // The factors are measured in journal/bug-202-rebuild-fills-disks.md and
 // journal/bug-203-upgrade-without-room.md. The memory of an index, relative to its vector files.
 constexpr double kIndexMemoryFactor = 1.45;
+constexpr uint64_t kVectorBytesPerPassage = 129;  // With the default model.
 // What a node needs to restart and to rebuild a layout, relative to the memory of its indexes.
 constexpr double kPeakMemoryFactor = 1.5;
+// A load's buffers and small merges, for which that factor leaves too little on a small node.
+constexpr int64_t kMaxBufferBytes = int64_t{256} << 20;
 // What a model upgrade adds to the disk, relative to the vector files, and to that peak, relative to the
 // indexes.
 constexpr double kUpgradeDiskFactor = 1.25;
@@ -60,15 +63,13 @@ uint64_t count_hosted_passages(const MemberState& state) {
   return passage_count;
 }
 
-// Returns the disk space that the node lacks to finish the copies of its splits. A started split cannot be
-// cancelled, and frees its parent only at its end. It was admitted with twice the reserve left, and its copy
-// pauses at the reserve, so the limit lies between those.
-int64_t compute_copy_shortage_bytes(const ShardMap& map, const MemberState& state) {
+// Returns what the node's splits have yet to copy, relative to its passages, or nothing if none is copying.
+std::optional<double> compute_uncopied_share(const ShardMap& map, const MemberState& state) {
   const SplitCounts& counts = map.get_split_counts();
   const auto parents = std::ranges::subrange(state.replicas.lower_bound(ShardId{counts.switched}),
                                              state.replicas.lower_bound(ShardId{counts.started}));
   if (parents.empty()) {
-    return 0;
+    return std::nullopt;
   }
   uint64_t uncopied_count = 0;
   for (const auto& [parent, status] : parents) {
@@ -79,21 +80,52 @@ int64_t compute_copy_shortage_bytes(const ShardMap& map, const MemberState& stat
     }
     uncopied_count += status.passage_count() - std::min(status.passage_count(), copied_count);
   }
-  const double share = static_cast<double>(uncopied_count) /
-                       static_cast<double>(std::max<uint64_t>(1, count_hosted_passages(state)));
+  return static_cast<double>(uncopied_count) /
+         static_cast<double>(std::max<uint64_t>(1, count_hosted_passages(state)));
+}
+
+// Returns the disk space that the node lacks to finish the copies of its splits. A started split cannot be
+// cancelled, and frees its parent only at its end. It was admitted with twice the reserve left, and its copy
+// pauses at the reserve, so the limit lies between those.
+int64_t compute_copy_shortage_bytes(const ShardMap& map, const MemberState& state) {
+  const std::optional<double> share = compute_uncopied_share(map, state);
+  if (!share) {
+    return 0;
+  }
   const int64_t available_bytes =
       compute_room(state.resources).disk_bytes +
       static_cast<int64_t>(compute_disk_reserve_bytes(state.resources.disk_size_bytes()) / 2);
-  return std::max<int64_t>(0, scale_bytes(state.resources.replica_file_bytes(), share) - available_bytes);
+  return std::max<int64_t>(0, scale_bytes(state.resources.replica_file_bytes(), *share) - available_bytes);
 }
 
-// Returns the nodes without space for more writes on which the majority of some shard depends. Any other node
-// is evicted when its disk fails, and the writes continue.
+// Returns the memory that the node lacks to keep half of its reserve, both now and during a restart.
+int64_t compute_memory_shortage_bytes(const ShardMap& map, const MemberState& state) {
+  const proto::NodeResources& resources = state.resources;
+  if (resources.memory_used_bytes() == 0) {
+    return 0;
+  }
+  // The files alone would overstate it after an update, and during a model upgrade.
+  const uint64_t vector_bytes =
+      std::min(resources.vector_file_bytes(), kVectorBytesPerPassage * count_hosted_passages(state));
+  const int64_t restart_bytes =
+      scale_bytes(vector_bytes, (1 + compute_uncopied_share(map, state).value_or(0)) * kIndexMemoryFactor *
+                                    kPeakMemoryFactor);
+  const int64_t peak_bytes = restart_bytes + std::min(restart_bytes, kMaxBufferBytes);
+  const int64_t growth_bytes =
+      std::max<int64_t>(0, peak_bytes - static_cast<int64_t>(resources.memory_used_bytes()));
+  return std::max<int64_t>(0, growth_bytes +
+                                  static_cast<int64_t>(compute_memory_reserve_bytes(resources) / 2) -
+                                  static_cast<int64_t>(resources.memory_free_bytes()));
+}
+
+// Returns the nodes without room for more writes on which the majority of some shard depends. Any other node
+// is evicted when it fails, and the writes continue.
 std::set<std::string_view> find_required_full_nodes(const ClusterModel& model) {
   std::set<std::string_view> full_nodes;
   for (const auto& [name, state] : model.members) {
     if (has_resources(state) &&
-        (is_disk_full(state.resources) || compute_copy_shortage_bytes(model.shard_map, state) > 0)) {
+        (is_disk_full(state.resources) || compute_copy_shortage_bytes(model.shard_map, state) > 0 ||
+         compute_memory_shortage_bytes(model.shard_map, state) > 0)) {
       full_nodes.insert(name);
     }
   }
@@ -270,7 +302,7 @@ std::vector<std::string> list_node_shortages(const ClusterModel& model) {
   }
   if (full_shard_count > 0) {
     shortages.push_back(
-        fmt::format("{} shards refuse writes other than deletes, because disks are full", full_shard_count));
+        fmt::format("{} shards refuse writes other than deletes, because nodes are full", full_shard_count));
   }
   for (const auto& [name, state] : model.members) {
     if (!has_resources(state)) {
@@ -286,6 +318,11 @@ std::vector<std::string> list_node_shortages(const ClusterModel& model) {
     if (const int64_t shortage_bytes = compute_copy_shortage_bytes(model.shard_map, state);
         shortage_bytes > 0) {
       shortages.push_back(fmt::format("{} lacks {} of disk space for writes beside the copy of a split", name,
+                                      format_byte_size(shortage_bytes)));
+    }
+    if (const int64_t shortage_bytes = compute_memory_shortage_bytes(model.shard_map, state);
+        shortage_bytes > 0) {
+      shortages.push_back(fmt::format("{} lacks {} of memory to take more writes and still restart", name,
                                       format_byte_size(shortage_bytes)));
     }
     if (const Footprint shortage{static_cast<int64_t>(get_upgrade_disk_shortage_bytes(resources)),

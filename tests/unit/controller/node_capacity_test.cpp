@@ -37,7 +37,7 @@ class NodeCapacityTest : public testing::Test {
       uint64_t replica_count = 0;
       for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
         const bool is_empty_child = are_children_empty_ && status.log().shard() >= 12;
-        status.set_passage_count(is_empty_child ? 0 : 1000);
+        status.set_passage_count(is_empty_child ? 0 : passage_count_);
         replica_count += is_empty_child ? 0 : 1;
         if (is_empty_child && status.has_split()) {
           status.mutable_split()->set_stage(proto::SPLIT_COPYING);
@@ -86,6 +86,7 @@ class NodeCapacityTest : public testing::Test {
     return cluster_.coordinator->get_model().get_shard(ShardId{shard}).is_disk_full;
   }
 
+  uint64_t passage_count_ = 1000;  // Of each replica.
   bool are_children_empty_ = false;
   std::map<std::string, NodeSize> sizes_;
   CoordinatorHarness cluster_{12, 3, 4, {.rebuild_timeout = std::chrono::seconds(2)}};
@@ -208,6 +209,18 @@ TEST_F(NodeCapacityTest, no_shard_writes_to_a_full_node_that_another_shard_needs
   cluster_.run_for(std::chrono::seconds(1));
   // Half of the shards have only one of the two nodes.
   EXPECT_THAT(cluster_.coordinator->list_shortages(), Contains(HasSubstr("12 shards refuse writes")));
+}
+
+TEST_F(NodeCapacityTest, refuses_writes_after_which_the_nodes_could_not_restart) {
+  passage_count_ = 4'000'000;
+  resize_nodes({.memory_gib = 11});
+  EXPECT_FALSE(is_shard_full(0));
+  resize_nodes({.memory_gib = 10});
+  EXPECT_TRUE(is_shard_full(0));
+  EXPECT_THAT(cluster_.coordinator->list_shortages(),
+              Contains(HasSubstr("MiB of memory to take more writes")));
+  resize_nodes({});
+  EXPECT_FALSE(is_shard_full(0));
 }
 
 TEST_F(NodeCapacityTest, writes_leave_the_space_that_a_started_split_needs) {

@@ -130,9 +130,9 @@ TEST_F(WriteWindowTest, leaves_two_thirds_of_the_time_to_a_split) {
 }
 
 TEST_F(WriteWindowTest, slows_down_as_the_disk_fills_but_never_stops) {
-  window.set_free_disk_bytes(uint64_t{64} << 20);
+  window.set_free_bytes(uint64_t{64} << 20);
   EXPECT_LE(run_load(10s, 1ms).first * kWindowWriteBytes, size_t{22} << 20);
-  window.set_free_disk_bytes(0);
+  window.set_free_bytes(0);
   EXPECT_GE(run_load(10s, 1ms).first, 9);
 }
 
