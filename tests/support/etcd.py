@@ -60,32 +60,37 @@ def replace_etcd_member(cluster, name):
     """Remove the stopped member, add it again, and start it on its empty data directory."""
     argv = cluster.get_process(name)["argv"]
     peer_url = re.search(r"--initial-advertise-peer-urls[= ](\S+)", " ".join(argv))[1]
-    other_name = next(other for other in cluster.list_names("etcd") if other != name)
-    client = Client(
-        f"https://{cluster.get_process(other_name)['address']}", 5, ssl_context=create_member_context(cluster)
-    )
+    context = create_member_context(cluster)
+    clients = [
+        Client(f"https://{cluster.get_process(other)['address']}", 5, ssl_context=context)
+        for other in cluster.list_names("etcd")
+        if other != name
+    ]
 
-    def find_member():
+    def find_member(client):
         members = client.send_request("POST", "/v3/cluster/member/list", {}).parse_json()["members"]
         return next((member for member in members if peer_url in member["peerURLs"]), None)
 
     def register_empty_member():
         """Take the next step; etcd refuses it for some seconds after an election."""
         with contextlib.suppress(*CONNECTION_ERRORS, KeyError):
-            if (member := find_member()) is None:
-                client.send_request("POST", "/v3/cluster/member/add", {"peerURLs": [peer_url]})
+            if (member := find_member(clients[0])) is None:
+                clients[0].send_request("POST", "/v3/cluster/member/add", {"peerURLs": [peer_url]})
             elif member.get("name"):
-                client.send_request("POST", "/v3/cluster/member/remove", {"ID": member["ID"]})
+                clients[0].send_request("POST", "/v3/cluster/member/remove", {"ID": member["ID"]})
             else:
-                return True
+                # The new member exits if the peer that it asks has not applied the addition (etcd issue 14174).
+                return all(find_member(client) == member for client in clients[1:])
         return False
 
     def has_member_joined():
         with contextlib.suppress(*CONNECTION_ERRORS, KeyError):
-            return find_member().get("name")
+            return find_member(clients[0]).get("name")
         return False
 
-    with contextlib.closing(client):
+    with contextlib.ExitStack() as stack:
+        for client in clients:
+            stack.callback(client.close)
         wait_until(register_empty_member, f"{name} is registered as a new member", interval_s=0.3)
         cluster.update_process(name, argv=[*argv, "--initial-cluster-state=existing"])
         cluster.start_processes(name)
