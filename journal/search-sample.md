@@ -40,7 +40,7 @@ Failure rates and texts come from the top 1,500 hits of 6,000 queries, with docu
 | One set of layouts for all parts | Not built. An erased part would stay in memory until a rebuild, and merges would double the peak. | A layout for each part |
 
 I had expected a threshold to remove most texts. It cannot: a safe rank in 2% is about rank 150 of all, or five documents for each node. Only a second round trip gets near k.
-The limit on the probability of a fetch fell from 3% to 1%. At 0.65% it gave 30 groups a fourth text each.
+The limit on the probability of a fetch fell from 3% to 1%. At 0.65% it gave 30 groups a fourth text each. It is 0.65% now: see [test-reviews.md](test-reviews.md#the-bound-on-the-probability-of-a-fetch).
 
 ## In a cluster
 

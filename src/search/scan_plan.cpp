@@ -15,7 +15,7 @@ namespace {
 constexpr double kMaxRepetitionProbability = 1e-3;
 // Of a search that needs a fetch although its replies had texts. Counts are integers, so the average is less
 // than half of it.
-constexpr double kMaxFetchProbability = 0.01;
+constexpr double kMaxFetchProbability = 0.0065;
 constexpr double kMaxPooledFetchProbability = 4e-3;
 // The texts of one reply that are expected to lose the merge. Only an overloaded gateway has batches with
 // more, and there a fetch costs less than their bytes. See journal/reply-bytes.md.

@@ -391,7 +391,7 @@ TEST_F(CoordinatorTest, a_wide_search_fetches_only_the_texts_of_its_winners_and_
 }
 
 TEST_F(CoordinatorTest, a_wide_scan_brings_its_texts_and_confirms_its_vector) {
-  coordinator = std::make_unique<SearchCoordinator>(SearchOptions{.max_spare_text_count = 100});
+  coordinator = std::make_unique<SearchCoordinator>(SearchOptions{.max_spare_text_count = 120});
   widen_cluster();
   run_searches(200);
   EXPECT_EQ(count_full_answers(), 200);
@@ -447,7 +447,7 @@ TEST_F(CoordinatorTest, batches_grow_with_the_backlog_but_not_for_an_expensive_q
   widen_cluster();
   const auto count_batches = [&](Duration latency, Duration first_query_latency, bool fetches = false) {
     coordinator =
-        std::make_unique<SearchCoordinator>(SearchOptions{.max_spare_text_count = fetches ? 0U : 100U});
+        std::make_unique<SearchCoordinator>(SearchOptions{.max_spare_text_count = fetches ? 0U : 120U});
     size_t batch_count = 0;
     get_behavior = [&](const SendScan& scan, const ScanPlan& plan) {
       const bool is_first = &plan == scan.plans->data();

@@ -27,7 +27,7 @@ TEST(ScanPlan, asks_for_texts_that_may_lose_the_merge_only_while_a_fetch_would_c
 }
 
 TEST(ScanPlan, searches_for_many_hits_need_no_fetch_in_the_batch_after_a_stall) {
-  EXPECT_EQ(plan_node_scan(plan_scan(make_job({.k = 100})), 1.0 / 32, 40).text_count, 10);
+  EXPECT_EQ(plan_node_scan(plan_scan(make_job({.k = 100})), 1.0 / 32, 40).text_count, 11);
 }
 
 TEST(ScanPlan, searches_for_many_hits_cost_the_others_of_their_batch_no_fetch) {
