@@ -9,7 +9,7 @@ Three random audits failed, because one shard stayed congested. All runs had fou
 |---|---|---|
 | Only a raised shard's requests are repeated, and a read of the floors includes uncommitted updates | `test_rising_floors.py`: a gateway reaches only an evicted replica, while the floor shard is paused, or its primary is cut off with a logged update. | 96 raised floors, 297 `changed` verdicts and 5,748 exact answers. Without `discard_lists`, it shows a deleted passage in its first round. |
 | Batched writes, shared embeddings | `test_batched_writes.py`: rival conditions, one key on two gateways, and parts of one document arrive together, beside kills, pauses, drifts and splits. | One order in all 137 rounds of the first run |
-| Pipelined steps, the seal's refusal | The same file: 16 concurrent changes create each other's matches. | Passed. It does not detect the removal of the order check in `find_ready_change`. |
+| Pipelined steps, the seal's refusal | The same file: 16 concurrent changes create each other's matches. | Passed. A later test in that file detects the removal of the order check in `find_ready_change`. |
 | One authorization, walls in a batch | `test_request_segments.py`: a wall and a revocation fall between a head and its body, and between pipelined requests. Puts race with a hiding put. | All bind. |
 | Range summaries, budgets, posting decoder, a repaired shard's layout | 400 searches with filters on 480,000 passages, after a load, four repairs beside edits, and a restart | All 2,791 full answers equal those of `1c9cd23f`'s build without repairs. |
 

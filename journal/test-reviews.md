@@ -89,3 +89,50 @@ These verdicts cover `e64e7baa`, and come from reading and running its tests.
 | The field check's timeout gives 503 instead of 429 | As strict. The product changed, but `docs/schema.md` still said 429, and is corrected. |
 | Spare texts by default: `test_thresholds.py` passes the old default as a flag | **Weaker, fixed.** Its case "default" no longer ran the default. A third case does. |
 | Spare texts by default: the wide `RandomFaultTest` | **Weaker, fixed in `3f995bce`.** It follows the default, which rose from 48 to 1,000, so fewer of its searches fetch under delays and refusals. The `fetched` audits and cluster tests still do. |
+
+## Release 0.4.0
+
+These verdicts cover `31ba000c`, and the changes of `tests/audit` in `bae8a6e2`, `19db954d` and `d350da1c`. The reviewer (a model) wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `test_queued_requests_leave_a_paused_gateway_together` sends batch searches | **Weaker, fixed.** No interactive search met the queue. One case now has no hedge budget and the old equality, and another allows one more request for each hedge. All three fail without the queue's check. |
+| Every write of the audits sends `Wall-Removal: allow` (`bae8a6e2`) | **Weaker, fixed in `19db954d`.** |
+| The document audit sends it with half of the writes that name the wall's field | Stricter. The choice draws no random number, the checker rejects a wall that is lifted without it, and some default write must be applied. As before, it does not ask whether a 409 was justified. |
+| The other audits send it with each put of random metadata | Justified: the product now refuses those. Loads, deletes and two new actions use the default. Their weights change the random sequence, and no action is dropped. |
+| The recorder takes a document line's 409 for the request's status | As strict. The checker accepts a 409 only for a line that must be rejected. |
+| `lifts_wall` replaces the test for matter 8 | Stricter. It covers each condition of the wall, and both outcomes are still required. |
+| The erasure checker reads only the symbols of a dictionary | **Weaker, fixed.** It skipped the rest of the file too, and now skips only the table's stored form. |
+
+### Tests that were never seen failing
+
+Each of 30 faults was compiled into the word segments, the tokenizer, the encoder, the UTF-8 check, the masks, the direct scan or the interval lookup. The unit tests noticed 29.
+
+| Fault | Result |
+|---|---|
+| `weigh_rows` takes the lower end of a row's level as its bound | **Unnoticed** by all of `index_test`, although it can lose a hit. `RowWeighingTest` now fails. |
+| The AVX-512 tokenizer omits `z` or `%` | Only older tests noticed. The comparison of the instruction sets now has every ASCII character. |
+| Duplicate or missing first and last words | Only older tests notice, which suffices. |
+| `find_ready_change` ignores the order (not among the 30) | The pipelined steps of `test_batched_writes.py` were too small to be rejected, and a change that overtakes a whole other one leaves a valid order. A new test there splits an update in two steps, and has the second rejected. Without the check, 7 of 40 rounds gave a wrong count. |
+
+### The bound on the probability of a fetch
+
+`587278cb` with `kMaxFetchProbability` at 0.65% repeats the failure of the wide `RandomFaultTest`: 101 refusals, with a limit of 100. Of 1,000 searches, for the seeds 1 to 6:
+
+| Bound | Refusals | Mean | Fetches | Texts in replies |
+|---|---|---|---|---|
+| 0.65% | 101, 79, 72, 87, 79, 73 | 82 | 1 to 2 | 124,900 |
+| 1% | 79, 77, 76, 86, 84, 78 | 80 | 4 | 120,200 |
+| 3% | 84, 60, 87, 76, 64, 75 | 74 | 6 to 8 | 108,700 |
+
+So few fetches cannot cause those refusals. All calls draw their delays from one generator, so one fetch less gives another schedule, and the limit is only about two standard
+deviations above the mean. Nothing shows that 0.65% was wrong, and it keeps fetches out of the 99th percentile, so it is restored. The test passes with its limit and seed.
+At 32 groups, a node still sends 3 texts for k=10, and 11 instead of 10 for k=100. That was not timed. Three unit tests follow: one expects the 11, and two allow 120 instead of 100 spare texts.
+
+### Flaky runs
+
+| Run | Cause | Change |
+|---|---|---|
+| `test_thresholds.py` | Its objective of 25 ms makes a node count as failed after 500 ms of silence, and each shard has one replica. A run on two busy cores got a 429 for such a node. A pause of 0.9 s gives the partial answer. | It repeats only such a search, and requires that one of them has waited for at least half of that time. Every answer that it accepts is still full and exact. **Its author wrote this row, so the change lacks a review.** |
+| A fault run with a wiped etcd member | Probably [etcd issue 14174](https://github.com/etcd-io/etcd/issues/14174): a new member exits if the peer that it asks has not applied its addition. The log is lost, and 18 replacements on a busy core did not repeat it. | The harness waits until every peer lists the member. |
+| An audit seed that passed on a rerun | Unknown. Neither the seed nor the log was kept. | None |
