@@ -276,3 +276,12 @@ def test_groups_of_single_letters_stay_apart(load_pages, row):
 def test_mark_of_an_endnote_moves_into_the_margins(load_pages):
     page = [(72, 700, "It ends on the day"), (158.7, 704, "17", 8), (170, 700, "after a change of control.")]
     assert load_pages([page]).texts == ["It ends on the day after a change of control.", "17"]
+
+
+@pytest.mark.parametrize(
+    ("line", "expected_text"),
+    [("ââ åá ââ", "مم ال مم"), ("ââãá åá à ââ", "مم لا ال الأمم"), ("ââãá åáæ àæ", "ولا وال الأمم")],
+)
+def test_arabic_word_of_alef_and_lam_is_no_negation(load_file, tmp_path, line, expected_text):
+    write_right_to_left_pdf(path := tmp_path / "ar.pdf", line, ARABIC_GLYPHS + "/uni0644/uni0648")
+    assert load_file(path).texts[0] == expected_text

@@ -1,6 +1,7 @@
 #include "ingest/pdf/page_direction.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -14,6 +15,10 @@
 
 namespace driftless {
 namespace {
+
+// No alef follows another, so each of these has a reversed ligature.
+constexpr auto kDoubleAlefSequences = std::to_array<std::pair<absl::string_view, absl::string_view>>(
+    {{"اال", "الا"}, {"األ", "الأ"}, {"اإل", "الإ"}, {"اآل", "الآ"}, {"إال", "إلا"}, {"أال", "ألا"}});
 
 enum class Direction : uint8_t { kNeutral, kLeftToRight, kRightToLeft };
 
@@ -233,27 +238,58 @@ std::optional<std::string> move_numbers_behind_opposite_runs(std::string_view li
 }
 
 std::string reorder_lam_alef_ligatures(std::string& line) {
-  // No alef follows another, and the article is no word by itself.
-  static constexpr auto kSequences =
-      std::to_array<std::pair<absl::string_view, absl::string_view>>({{"اال", "الا"},
-                                                                      {"األ", "الأ"},
-                                                                      {"اإل", "الإ"},
-                                                                      {"اآل", "الآ"},
-                                                                      {"إال", "إلا"},
-                                                                      {"أال", "ألا"},
-                                                                      {" ال ", " لا "},
-                                                                      {" وال ", " ولا "},
-                                                                      {" فال ", " فلا "}});
   constexpr std::string_view kLam = "ل";
   std::string moved_letters;
   if (line.find(kLam) != std::string::npos) {
-    std::string text = " " + line + " ";
-    for (int count = absl::StrReplaceAll(kSequences, &text); count > 0; --count) {
+    for (int count = absl::StrReplaceAll(kDoubleAlefSequences, &line); count > 0; --count) {
       moved_letters += kLam;
     }
-    line = text.substr(1, line.size());
   }
   return moved_letters;
+}
+
+ArabicFont measure_arabic_font(std::span<const WordBox> words) {
+  ArabicFont font;
+  float width_sum = 0;
+  size_t letter_count = 0;
+  for (const WordBox& word : words) {
+    std::string_view text = word.text;
+    if (get_bidi_class(consume_code_point(text)) != UTF8PROC_BIDI_CLASS_AL) {
+      continue;
+    }
+    font.has_reversed_ligatures |= std::ranges::any_of(
+        kDoubleAlefSequences, [&](const auto& entry) { return absl::StrContains(word.text, entry.first); });
+    font.is_persian |= absl::StrContains(word.text, "پ") || absl::StrContains(word.text, "گ");
+    width_sum += word.box.get_width() / word.box.get_height();
+    for (text = word.text; !text.empty();) {
+      letter_count += get_bidi_class(consume_code_point(text)) == UTF8PROC_BIDI_CLASS_NSM ? 0 : 1;
+    }
+  }
+  font.letter_width = width_sum / static_cast<float>(std::max<size_t>(letter_count, 1));
+  return font;
+}
+
+NegationReadings find_negation_readings(const WordBox& word, const ArabicFont& font) {
+  // By how many mean letter widths the word is narrower than its letter count.
+  constexpr float kMinDeficit = 0.3F;
+  constexpr float kAmbiguousRange = 0.2F;
+  static constexpr auto kNegations = std::to_array<std::pair<std::string_view, std::string_view>>(
+      {{"ال", "لا"}, {"وال", "ولا"}, {"فال", "فلا"}});
+  const auto* entry =
+      std::ranges::find_if(kNegations, [&](const auto& pair) { return pair.first == word.text; });
+  if (entry == kNegations.end() || font.letter_width <= 0) {
+    return {word.text, word.text};
+  }
+  const auto& [original, negation] = *entry;
+  const float deficit = static_cast<float>(count_characters(original)) -
+                        word.box.get_width() / word.box.get_height() / font.letter_width;
+  if (deficit > kMinDeficit + kAmbiguousRange) {
+    return {negation, negation};
+  }
+  if (!font.has_reversed_ligatures || font.is_persian || deficit < kMinDeficit - kAmbiguousRange) {
+    return {original, original};
+  }
+  return deficit > kMinDeficit ? NegationReadings{negation, original} : NegationReadings{original, negation};
 }
 
 std::vector<std::string> list_lam_alef_spellings(std::string_view line) {

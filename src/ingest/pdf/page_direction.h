@@ -31,6 +31,23 @@ std::optional<std::string> move_numbers_behind_opposite_runs(std::string_view li
 // where Arabic cannot have the result. Returns the letters that it has moved.
 std::string reorder_lam_alef_ligatures(std::string& line);
 
+// What the Arabic words of a page show after mirror_right_to_left_page().
+struct ArabicFont {
+  float letter_width = 0;  // The mean, as a fraction of the text's height.
+  bool has_reversed_ligatures = false;
+  bool is_persian = false;
+};
+ArabicFont measure_arabic_font(std::span<const WordBox> words);
+
+// Both are equal unless the word is ambiguous.
+struct NegationReadings {
+  std::string_view likely_text;
+  std::string_view other_text;
+};
+// With its ligature reversed, the negation "لا" equals the word "ال" of names, but it is narrower. Any other
+// word has its own text as both readings, which then refer to word.
+NegationReadings find_negation_readings(const WordBox& word, const ArabicFont& font);
+
 // Returns each word of line that may have such a ligature after its first letter, with the last one
 // reordered.
 std::vector<std::string> list_lam_alef_spellings(std::string_view line);

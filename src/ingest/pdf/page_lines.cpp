@@ -289,11 +289,44 @@ PdfLine make_line(std::span<const WordBox> words, const PageBox& box, const Word
   return line;
 }
 
-void add_line(std::span<const WordBox> words, uint32_t page_number, bool is_mirrored, PdfPage& page) {
+// Returns a copy of words with one reading of the Arabic negations, or nothing if that changes no word.
+std::vector<WordBox> apply_negation_reading(std::span<const WordBox> words, const WordJoins& joins,
+                                            const ArabicFont& font,
+                                            std::string_view NegationReadings::*reading) {
+  std::vector<WordBox> result;
+  for (size_t index = 0; index < words.size() && font.letter_width > 0; ++index) {
+    const bool is_whole = (index == 0 || !joins[index]) && (index + 1 == words.size() || !joins[index + 1]);
+    if (const std::string_view text = find_negation_readings(words[index], font).*reading;
+        is_whole && text != words[index].text) {
+      if (result.empty()) {
+        result.assign(words.begin(), words.end());
+      }
+      result[index].text = text;
+    }
+  }
+  return result;
+}
+
+void add_line(std::span<const WordBox> words, uint32_t page_number, bool is_mirrored, const ArabicFont& font,
+              PdfPage& page) {
   const PageBox box = measure_words(words);
   const LineReadings readings = find_word_joins(words, box.get_height());
-  PdfLine& line = page.lines.emplace_back(make_line(words, box, readings.likely_joins, page_number));
+  const auto make_reading = [&](const std::vector<WordBox>& changed_words) {
+    return make_line(changed_words.empty() ? words : changed_words, box, readings.likely_joins, page_number);
+  };
+  const std::vector<WordBox> likely_words =
+      apply_negation_reading(words, readings.likely_joins, font, &NegationReadings::likely_text);
+  const std::vector<WordBox> other_words =
+      apply_negation_reading(words, readings.likely_joins, font, &NegationReadings::other_text);
+  PdfLine& line = page.lines.emplace_back(make_reading(likely_words));
+  for (size_t index = 0; index < likely_words.size(); ++index) {
+    page.moved_text += likely_words[index].text != words[index].text ? "ل" : "";
+  }
   page.moved_text += reorder_lam_alef_ligatures(line.text);
+  if (!std::ranges::equal(likely_words, other_words, {}, &WordBox::text, &WordBox::text)) {
+    reorder_lam_alef_ligatures(
+        page.alternative_texts.emplace_back(format_whole_line(make_reading(other_words))));
+  }
   if (!readings.other_joins.empty()) {
     page.alternative_texts.push_back(
         format_whole_line(make_line(words, box, readings.other_joins, page_number)));
@@ -343,6 +376,7 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
   PdfPage page{.margins = make_page_upright(words)};
   page.height = words.height;
   const bool is_mirrored = mirror_right_to_left_page(words);
+  const ArabicFont font = measure_arabic_font(words.words);
   reorder_superscripts(words.words);
   const std::string value_text = reorder_form_values(words.words);
   const std::vector<Row> rows = group_rows(words.words, is_mirrored);
@@ -350,7 +384,7 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
     const Row& row = rows[row_index];
     for (size_t begin = 0, end = 1; begin < row.words.size(); ++end) {
       if (end == row.words.size() || starts_cell(rows, row_index, end, begin)) {
-        add_line(row.words.subspan(begin, end - begin), page_number, is_mirrored, page);
+        add_line(row.words.subspan(begin, end - begin), page_number, is_mirrored, font, page);
         begin = end;
       }
     }
