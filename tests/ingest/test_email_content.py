@@ -233,6 +233,13 @@ def test_unreadable_alternative_is_named_and_the_body_is_stored(load_part):
             "200 Agents",
         ),
         (".sum > * { display: flex }", "", "200 Agents"),
+        ("body > span { display: block }", "", "200Agents"),
+        ("body > div>span { display: block }", "", "200 Agents"),
+        ("span.x { display: inline } div span { display: block }", 'class="x"', "200Agents"),
+        ("span { display: inline } span { display: block }", "", "200 Agents"),
+        ("#x { display: block }", 'id="x" style="display: inline-block"', "200Agents"),
+        ("span { display: block !important }", 'style="display: inline"', "200 Agents"),
+        ('</style><style media="print">span { display: block }', "", "200Agents"),
         (".other span { display: block } @media print { span { display: block } }", "", "200Agents"),
     ],
 )

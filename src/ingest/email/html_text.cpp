@@ -119,7 +119,8 @@ struct HtmlStyle {
   size_t list_index = 0;  // In styles, of the innermost list.
   std::string_view list_format = "none";
   int next_number = 1;
-  BlockSelectors::MatchCounts match_counts;
+  BlockSelectors::MatchStates match_states;
+  bool is_for_screen = true;  // Of a style sheet.
   bool is_css_block = false;  // Not inherited.
 };
 
@@ -139,7 +140,11 @@ struct HtmlHandler {
     style.is_subscript |= name == "sub";
     style.is_css_block = block_selectors.match_element(
         {name, find_attribute(attributes, "id"), find_attribute(attributes, "class"), css},
-        style.match_counts);
+        style.match_states);
+    if (name == "style") {
+      const std::string media = absl::AsciiStrToLower(std::string(find_attribute(attributes, "media")));
+      style.is_for_screen = is_any_of(trim_white_space(media), {"", "all", "screen"});
+    }
     if (style.is_css_block) {
       builder.end_word();
     }
@@ -186,7 +191,7 @@ struct HtmlHandler {
   }
 
   void end_element(std::string_view name) {
-    if (name == "style") {
+    if (name == "style" && styles.back().is_for_screen) {
       block_selectors.add_style_sheet(absl::StrReplaceAll(text, {{"<!--", ""}, {"-->", ""}}));
     }
     flush_text();
