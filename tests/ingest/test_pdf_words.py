@@ -143,6 +143,17 @@ def test_form_value_at_the_edge_of_a_line_stays_in_its_sentence(load_pages, line
     assert load_pages([page]).has_phrase("term of twelve months")
 
 
+@pytest.mark.parametrize(("x", "is_in_sentence"), [(287, True), (305, False)])
+def test_sentence_that_wraps_around_a_frame_is_found(load_pages, x, is_in_sentence):
+    lines = [
+        "The tenant takes the premises for a term of",
+        "approximately one year, and may then renew the lease once.",
+    ]
+    document = load_pages([[*make_page(lines), *make_body("timber"), (x, 700, "Key date")]])
+    assert document.list_missed([" ".join(lines), "key date"]) == []
+    assert document.has_phrase("term of key date approximately") == is_in_sentence
+
+
 def test_cell_beside_the_first_line_of_another_is_no_form_value(load_pages):
     page = [
         *make_body("timber", y=714),

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "ingest/pdf/page_lines.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {
@@ -55,18 +56,21 @@ bool spans_interval(WordRun row, float left, float right) {
   return consume_word_run(rest, kMinCellGap).back().box.right > right;
 }
 
+enum class RowFit : uint8_t { kNone, kBlank, kEdge };
+
 class FormValueFinder {
  public:
-  explicit FormValueFinder(WordRun words) : words_(words), anchors_(words.size()) {}
+  explicit FormValueFinder(WordRun words)
+      : words_(words), anchors_(words.size()), may_be_frame_(words.size()) {}
 
-  std::vector<size_t> find_anchors() && {
+  FormValues find_values() && {
     for (WordRun rest = words_; !rest.empty();) {
       const WordRun run = consume_word_run(rest, INFINITY);
       if (!attach_values(run, rest.empty() ? nullptr : &rest.front().box)) {
         add_row(run);
       }
     }
-    return std::move(anchors_);
+    return {std::move(anchors_), std::move(may_be_frame_)};
   }
 
  private:
@@ -77,6 +81,7 @@ class FormValueFinder {
     follows_value_ = false;
     std::iota(anchors_.begin() + (row.begin() - words_.begin()),
               anchors_.begin() + (row.end() - words_.begin()), get_index(row.front()));
+    std::fill_n(may_be_frame_.begin() + (row.begin() - words_.begin()), row.size(), false);
     if (rows_.size() < kMaxRowCount) {
       rows_.push_back(row);
     }
@@ -89,17 +94,19 @@ class FormValueFinder {
     }
     while (!run.empty()) {
       const WordRun value = consume_word_run(run, 1);
-      const WordBox* anchor = find_anchor(measure_run(value), next_box);
+      const auto [anchor, fit] = find_anchor(measure_run(value), next_box);
       if (anchor == nullptr) {
         return false;
       }
       std::fill_n(anchors_.begin() + (value.begin() - words_.begin()), value.size(), get_index(*anchor));
+      std::fill_n(may_be_frame_.begin() + (value.begin() - words_.begin()), value.size(),
+                  fit == RowFit::kEdge);
     }
     return follows_value_ = true;
   }
 
   // Returns the last word of the row that has a blank for box, or else null.
-  const WordBox* find_anchor(const PageBox& box, const PageBox* next_box) const {
+  std::pair<const WordBox*, RowFit> find_anchor(const PageBox& box, const PageBox* next_box) const {
     // The lines of another column or cell follow each other.
     const bool is_stacked =
         (is_next_row(last_row_, box) && last_row_.left < box.right && last_row_.right > box.left) ||
@@ -107,15 +114,16 @@ class FormValueFinder {
          std::abs(next_box->left - box.left) < kMaxValueDistance * box.get_height());
     for (size_t index = 0; index < rows_.size(); ++index) {
       const WordBox& word = rows_[index].back();
-      if (is_on_same_row(word.box, box) && box.get_height() < 1.5F * word.box.get_height() &&
-          fits_row(index, box, is_stacked)) {
-        return &word;
+      if (is_on_same_row(word.box, box) && box.get_height() < 1.5F * word.box.get_height()) {
+        if (const RowFit fit = classify_fit(index, box, is_stacked); fit != RowFit::kNone) {
+          return {&word, fit};
+        }
       }
     }
-    return nullptr;
+    return {nullptr, RowFit::kNone};
   }
 
-  bool fits_row(size_t row_index, const PageBox& box, bool is_stacked) const {
+  RowFit classify_fit(size_t row_index, const PageBox& box, bool is_stacked) const {
     const WordRun row = rows_[row_index];
     const float height = box.get_height();
     const float tolerance = kOverlapTolerance * height;
@@ -123,15 +131,15 @@ class FormValueFinder {
     const PageBox* after = next == row.end() ? nullptr : &next->box;
     const PageBox* before = next == row.begin() ? nullptr : &std::prev(next)->box;
     if (before != nullptr && box.left < before->right - tolerance) {
-      return std::prev(next)->text.find("___") != std::string::npos;
+      return std::prev(next)->text.find("___") != std::string::npos ? RowFit::kBlank : RowFit::kNone;
     }
     if (after != nullptr && box.right > after->left + tolerance) {
-      return next->text.starts_with("___");
+      return next->text.starts_with("___") ? RowFit::kBlank : RowFit::kNone;
     }
     const float distance = before != nullptr ? box.left - before->right : after->left - box.right;
     if (before != nullptr && after != nullptr && after->left - before->right > height &&
         distance < kMaxValueDistance * height) {
-      return true;
+      return RowFit::kBlank;
     }
     // Unlike a cell or a column, a value lies within the width of text that is drawn before it.
     const auto spans_blank = [&](WordRun other) {
@@ -144,16 +152,24 @@ class FormValueFinder {
     const bool is_below_paragraph = row_index != 0 &&
                                     is_next_row(rows_[row_index - 1].front().box, row.front().box) &&
                                     spans_blank(rows_[row_index - 1]);
+    // A row that wraps around a frame leaves a gap that is too narrow for the next word.
+    if (after == nullptr && has_row_below && distance > kMaxValueDistance * height &&
+        distance < later_rows.front().front().box.get_width() + height) {
+      return RowFit::kNone;
+    }
     const bool is_near = distance < kMinCellGap * height;
-    return !is_stacked &&
-           ((has_row_below && spans_blank(later_rows.front())) || (is_below_paragraph && !has_row_below) ||
-            (is_near && (is_below_paragraph || !has_row_below) &&
-             std::ranges::any_of(later_rows.first(std::min(later_rows.size(), kMaxLaterRowCount)),
-                                 spans_blank)));
+    const bool is_value =
+        !is_stacked &&
+        ((has_row_below && spans_blank(later_rows.front())) || (is_below_paragraph && !has_row_below) ||
+         (is_near && (is_below_paragraph || !has_row_below) &&
+          std::ranges::any_of(later_rows.first(std::min(later_rows.size(), kMaxLaterRowCount)),
+                              spans_blank)));
+    return is_value ? RowFit::kEdge : RowFit::kNone;
   }
 
   const WordRun words_;
   std::vector<size_t> anchors_;
+  std::vector<bool> may_be_frame_;
   std::vector<WordRun> rows_;  // Those that are no values.
   PageBox last_row_;
   bool follows_value_ = true;
@@ -161,8 +177,37 @@ class FormValueFinder {
 
 }  // namespace
 
-std::vector<size_t> find_form_value_anchors(std::span<const WordBox> words) {
-  return FormValueFinder(words).find_anchors();
+FormValues find_form_values(std::span<const WordBox> words) {
+  return FormValueFinder(words).find_values();
+}
+
+std::vector<std::string> list_sentences_without_frames(std::span<const WordBox> words) {
+  std::vector<std::string> sentences;
+  std::string sentence;
+  const WordBox* previous = nullptr;
+  bool follows_frame = false;
+  bool is_interrupted = false;
+  for (const WordBox& word : words) {
+    if (word.may_be_frame) {
+      follows_frame |= !is_list_label(word.text);
+      continue;
+    }
+    const bool starts_row = previous == nullptr || !is_on_same_row(previous->box, word.box);
+    if (starts_row && previous != nullptr && !is_next_row(previous->box, word.box)) {
+      sentence.clear();
+      is_interrupted = false;
+    }
+    is_interrupted |= std::exchange(follows_frame, false) && starts_row && !sentence.empty();
+    sentence.append(word.text).append(" ");
+    previous = &word;
+    if (classify_ending(word.text) == Ending::kSentence) {
+      if (std::exchange(is_interrupted, false)) {
+        sentences.push_back(sentence);
+      }
+      sentence.clear();
+    }
+  }
+  return sentences;
 }
 
 }  // namespace driftless

@@ -107,12 +107,13 @@ void reorder_superscripts(std::vector<WordBox>& words) {
 
 // Returns the text of the values.
 std::string reorder_form_values(std::vector<WordBox>& words) {
-  const std::vector<size_t> anchors = find_form_value_anchors(words);
+  const FormValues values = find_form_values(words);
   std::vector<std::pair<size_t, size_t>> order;
   std::string moved_text;
   for (size_t index = 0; index < words.size(); ++index) {
-    order.emplace_back(anchors[index], index);
-    moved_text += anchors[index] != index ? words[index].text : "";
+    order.emplace_back(values.anchors[index], index);
+    moved_text += values.anchors[index] != index ? words[index].text : "";
+    words[index].may_be_frame = values.may_be_frame[index];
   }
   if (!moved_text.empty()) {
     apply_word_order(order, words);
@@ -390,6 +391,14 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
     }
   }
   attach_separate_labels(page.lines);
+  if (!value_text.empty()) {
+    std::vector<WordBox> row_words;
+    std::ranges::for_each(
+        rows, [&](const Row& row) { row_words.insert(row_words.end(), row.words.begin(), row.words.end()); });
+    for (std::string& sentence : list_sentences_without_frames(row_words)) {
+      reorder_lam_alef_ligatures(page.alternative_texts.emplace_back(std::move(sentence)));
+    }
+  }
   // The page's fonts have the ligature of lam and alef.
   for (const PdfLine& line : page.moved_text.empty() ? std::span<const PdfLine>() : page.lines) {
     std::ranges::move(list_lam_alef_spellings(line.text), std::back_inserter(page.alternative_texts));

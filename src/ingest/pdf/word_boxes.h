@@ -13,8 +13,9 @@
 namespace driftless {
 
 struct WordBox {
-  std::string text;  // Valid UTF-8 that is not blank, with the characters from left to right.
-  PageBox box;       // Finite. Its height is positive.
+  std::string text;           // Valid UTF-8 that is not blank, with the characters from left to right.
+  PageBox box;                // Finite. Its height is positive.
+  bool may_be_frame = false;  // See FormValues.
 };
 
 struct PageWords {
