@@ -218,6 +218,26 @@ def test_paragraph_that_only_the_html_alternative_has_is_stored(load_part):
     assert text.endswith("It is not final.\n\nThe tenant may not sublet.") and text.count("shop") == 1
 
 
+@pytest.mark.parametrize(
+    ("plain", "html", "expected_count"),
+    [
+        ("Sign it <https://example.com/a> before noon.", 'Sign <a href="/a">it</a> before noon.', 1),
+        ("Sign it<mailto:a@example.com> [image: Pen] before noon.", "Sign it before noon.", 1),
+        ("Sign it: https://example.com/a before noon.", "Sign it before noon.", 1),
+        ("See www.example.com [1] before noon.", "See www.example.com before noon.", 1),
+        ("1. Sign it before noon.", '<ol type="a"><li>Sign it before noon.</ol>', 1),
+        ("30. Sign it before noon.", "<p>31. Sign it before noon.", 2),
+        ("See https://example.com/a before noon.", "See https://example.com/b before noon.", 2),
+        ("Pay $500 before noon.", "Pay €500 before noon.", 2),
+        ("Pay 5 more before noon.", "Pay 5% more before noon.", 2),
+        ("Pay 5 % more before noon.", "Pay 5% more before noon.", 1),
+    ],
+)
+def test_html_alternative_is_stored_only_if_its_content_differs(load_part, plain, html, expected_count):
+    parts = make_part("text/plain", plain.encode()), make_part(HTML, html.encode())
+    assert load_part(make_multipart("alternative", *parts))[0].count("before noon") == expected_count
+
+
 def test_unreadable_alternative_is_named_and_the_body_is_stored(load_part):
     text, diagnostics = load_part(make_multipart("alternative", BODY, make_part(HTML, b"caf\xe9")))
     assert text == "We accept." and "an alternative of the body is not read" in diagnostics

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/text.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {
@@ -18,23 +19,64 @@ uint64_t extend_hash(uint64_t hash, uint64_t value) {
   return hash ^ (hash >> 29);
 }
 
-// Each wide character is a word, because Chinese and Japanese lines may end anywhere.
+bool is_unit_symbol(int32_t code_point) {
+  return utf8proc_category(code_point) == UTF8PROC_CATEGORY_SC ||
+         std::u32string_view(U"%‰§±≠≤≥").find(static_cast<char32_t>(code_point)) != std::u32string_view::npos;
+}
+
+// Each wide character is a word, because Chinese and Japanese lines may end anywhere. So is a unit's symbol.
 std::vector<uint64_t> hash_words(std::string_view text) {
   std::vector<uint64_t> hashes;
   for (bool is_in_word = false; !text.empty();) {
     const int32_t code_point = consume_code_point(text);
     const utf8proc_category_t category = utf8proc_category(code_point);
-    if (category < UTF8PROC_CATEGORY_LU || category > UTF8PROC_CATEGORY_NO) {
+    const bool is_symbol = is_unit_symbol(code_point);
+    if (!is_symbol && (category < UTF8PROC_CATEGORY_LU || category > UTF8PROC_CATEGORY_NO)) {
       is_in_word = false;
       continue;
     }
-    const bool is_wide = utf8proc_charwidth(code_point) == 2;
-    if (!std::exchange(is_in_word, !is_wide) || is_wide) {
+    const bool is_whole_word = is_symbol || utf8proc_charwidth(code_point) == 2;
+    if (!std::exchange(is_in_word, !is_whole_word) || is_whole_word) {
       hashes.push_back(0);
     }
     hashes.back() = extend_hash(hashes.back(), utf8proc_tolower(code_point));
   }
   return hashes;
+}
+
+bool starts_with_url(std::string_view text) {
+  return starts_with_any(text, {"http://", "https://", "ftp://", "file:", "mailto:", "tel:", "sms:", "cid:"});
+}
+
+// Returns the size of what a mail program writes for a link or an image at the start of text, or else 0:
+// "<https://example.com>", "( mailto:a@example.com )", "[image: Logo]" or "[1]".
+size_t measure_link_annotation(std::string_view text) {
+  constexpr size_t kMaxAnnotationBytes = 2048;
+  const size_t bracket_index = std::string_view("<([").find(text.front());
+  if (bracket_index == std::string_view::npos) {
+    return 0;
+  }
+  std::string_view content = text.substr(1);
+  consume_any_of(content, " \n");
+  const bool has_prefix = starts_with_url(content) || starts_with_any(content, {"www.", "image:"});
+  const bool is_reference =
+      text.front() == '[' && !consume_digits(content, 3).empty() && content.starts_with(']');
+  const size_t end = has_prefix || is_reference
+                         ? text.substr(0, kMaxAnnotationBytes).find(">)]"[bracket_index])
+                         : std::string_view::npos;
+  return end == std::string_view::npos ? 0 : end + 1;
+}
+
+std::string remove_links(std::string_view text, bool removes_bare_urls) {
+  std::string result;
+  while (!text.empty()) {
+    const size_t size = removes_bare_urls && starts_with_url(text)
+                            ? std::min(text.find_first_of(" \t\n"), text.size())
+                            : measure_link_annotation(text);
+    result += size == 0 ? text.front() : ' ';
+    text.remove_prefix(std::max<size_t>(size, 1));
+  }
+  return result;
 }
 
 class WordSequenceSet {
@@ -80,14 +122,26 @@ std::string_view consume_paragraph(std::string_view& text) {
 }  // namespace
 
 std::vector<std::string_view> list_missing_paragraphs(std::string_view body,
-                                                      std::span<const std::string> alternatives) {
+                                                      std::span<const std::string> alternatives,
+                                                      const ListLabels& labels) {
   std::vector<std::string_view> paragraphs;
+  if (alternatives.empty()) {
+    return paragraphs;
+  }
   WordSequenceSet sequences;
-  sequences.insert_sequences(hash_words(alternatives.empty() ? "" : body));
+  sequences.insert_sequences(hash_words(body));
+  for (const bool removes_bare_urls : {false, true}) {
+    if (const std::string text = remove_links(body, removes_bare_urls); text != body) {
+      sequences.insert_sequences(hash_words(text));
+    }
+  }
   for (std::string_view rest : alternatives) {
     while (!rest.empty()) {
       const std::string_view paragraph = consume_paragraph(rest);
-      if (const std::vector<uint64_t> words = hash_words(paragraph); !sequences.has_sequences(words)) {
+      const std::string first_word(paragraph.substr(0, paragraph.find(' ') + 1));
+      if (const std::vector<uint64_t> words =
+              hash_words(paragraph.substr(labels.contains(first_word) ? first_word.size() : 0));
+          !sequences.has_sequences(words)) {
         sequences.insert_sequences(words);
         paragraphs.push_back(paragraph);
       }

@@ -130,7 +130,7 @@ class MessageReader {
       DRIFTLESS_RETURN_IF_ERROR(add_following_messages(body));
     }
     for (const std::string_view paragraph :
-         list_missing_paragraphs(builder_.get_text(), alternative_texts_)) {
+         list_missing_paragraphs(builder_.get_text(), alternative_texts_, list_labels_)) {
       builder_.add_note(std::string(paragraph));
       builder_.record_added_text(paragraph);
     }
@@ -249,14 +249,14 @@ class MessageReader {
     }
   }
 
-  static Status append_body(const std::string& content, GMimeObject* object, TextBuilder& builder) {
+  Status append_body(const std::string& content, GMimeObject* object, TextBuilder& builder) {
     if (!is_valid_utf8(content)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the body is not valid UTF-8, and names no other charset");
     }
     builder.start_paragraph();
     if (has_type(object, "text", "html")) {
-      return append_html_text(content, builder);
+      return append_html_text(content, builder, &list_labels_);
     }
     append_plain_text(content, object, builder);
     return {};
@@ -344,6 +344,7 @@ class MessageReader {
 
   TextBuilder builder_;
   std::vector<std::string> alternative_texts_;
+  ListLabels list_labels_;
   size_t text_count_ = 0;
   size_t related_depth_ = 0;
   std::vector<std::string> warnings_;

@@ -165,6 +165,9 @@ struct HtmlHandler {
       const int number = parse_item_number(find_attribute(attributes, "value"), list.next_number);
       list.next_number = number + 1;
       label = format_list_number(number, list.list_format) + ". ";
+      if (labels != nullptr) {
+        labels->insert(label);
+      }
     }
   }
 
@@ -241,6 +244,7 @@ struct HtmlHandler {
 
   TextBuilder& builder;
   htmlParserCtxtPtr parser = nullptr;
+  ListLabels* labels = nullptr;
   std::vector<HtmlStyle> styles{HtmlStyle()};  // Of the document and the open elements.
   std::string text;                            // Since the last tag.
   std::string label;                           // Of a list item, until its text starts.
@@ -255,13 +259,13 @@ HtmlHandler& get_handler(void* parser) {
 
 }  // namespace
 
-Status append_html_text(std::string_view html, TextBuilder& builder) {
+Status append_html_text(std::string_view html, TextBuilder& builder, ListLabels* labels) {
   static std::once_flag initialization;
   std::call_once(initialization, xmlInitParser);
   const std::unique_ptr<htmlParserCtxt, decltype(&htmlFreeParserCtxt)> parser(htmlNewParserCtxt(),
                                                                               htmlFreeParserCtxt);
   DRIFTLESS_CHECK(parser != nullptr);
-  HtmlHandler handler{builder, parser.get()};
+  HtmlHandler handler{builder, parser.get(), labels};
   parser->_private = &handler;
   htmlSAXHandler& callbacks = *parser->sax = {};
   callbacks.startElement = [](void* context, const xmlChar* name, const xmlChar** attributes) {
