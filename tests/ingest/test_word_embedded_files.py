@@ -149,3 +149,27 @@ def test_embedded_files_share_the_limits(cluster, path):
         )
     result = cluster.run_command("load", "--documents", path, check=False)
     assert result.returncode == 1 and "the limit is 1000 embedded files" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("part_type", "has_warning"), [("image/png", False), ("text/css", False), ("application/pdf", True)]
+)
+def test_web_archive_loses_no_part_silently(cluster, read_document, path, part_type, has_warning):
+    archive = (
+        "MIME-Version: 1.0\nContent-Type: multipart/related; boundary=b\n\n"
+        f'--b\nContent-Type: text/html; name="page.htm"\n\n<p>{SENTENCE}</p>\n'
+        f"--b\nContent-Type: {part_type}\n\ndata\n--b--\n"
+    )
+    write_container(
+        path, make_paragraph("It begins.") + IMPORT, "message/rfc822", aFChunk=("chunk.dat", archive)
+    )
+    diagnostics = cluster.run_command("load", "--documents", path).stderr
+    assert read_document(path).texts == [f"It begins.\n\n{SENTENCE}"]
+    assert ("are not read" in diagnostics) == has_warning
+
+
+@pytest.mark.parametrize("charset", ["windows-1252", "utf-16"])
+def test_imported_html_is_read_in_its_charset(load_file, path, charset):
+    html = f'<meta http-equiv=Content-Type content="text/html; charset={charset}"><p>Müller pays €5.</p>'
+    write_container(path, IMPORT, "text/html", aFChunk=("chunk.dat", html.encode(charset)))
+    assert load_file(path).texts == ["Müller pays €5."]

@@ -12,6 +12,7 @@
 #include "common/text.h"
 #include "ingest/docx/docx_reader.h"
 #include "ingest/docx/little_endian.h"
+#include "ingest/email/charsets.h"
 #include "ingest/email/email_reader.h"
 #include "ingest/email/html_text.h"
 #include "ingest/file_limits.h"
@@ -74,7 +75,8 @@ void unwrap_ole_object(UnpackedFile& file) {
   }
 }
 
-Result<FileText> read_html_file(std::string_view bytes) {
+Result<FileText> read_html_file(const std::string& file_bytes) {
+  const std::string bytes = convert_html_charset(file_bytes);
   if (!is_valid_utf8(bytes)) {
     return make_error(ErrorCode::kInvalidArgument, "the text is not valid UTF-8");
   }
@@ -87,9 +89,7 @@ Result<FileText> read_html_file(std::string_view bytes) {
 Result<FileText> read_mime_file(std::string_view bytes, MimeFormat format) {
   Result<Email> email = read_email(bytes, format);
   DRIFTLESS_RETURN_IF_ERROR(email);
-  if (format == MimeFormat::kWebArchive) {
-    email->text.warnings.clear();  // They name its pictures.
-  } else if (!email->attachments.empty()) {
+  if (!email->attachments.empty()) {
     email->text.warnings.emplace_back("its attachments are not read: save it as a file of its own");
   }
   return std::move(email->text);

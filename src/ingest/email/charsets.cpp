@@ -163,6 +163,23 @@ std::optional<std::string> convert_charset(std::string bytes, const char* label)
   return text;
 }
 
+std::string convert_html_charset(std::string bytes) {
+  constexpr size_t kMaxHeadBytes = 8192;
+  std::string label;
+  if (starts_with_any(bytes, {"\xFF\xFE", "\xFE\xFF"})) {
+    label = "utf-16";
+  } else if (!is_valid_utf8(bytes)) {
+    const std::string head = absl::AsciiStrToLower(bytes.substr(0, kMaxHeadBytes));
+    constexpr std::string_view kAttribute = "charset=";
+    if (const size_t offset = head.find(kAttribute, head.find("<meta")); offset != std::string::npos) {
+      std::string_view value = std::string_view(head).substr(offset + kAttribute.size());
+      consume_any_of(value, "\"'");
+      label = value.substr(0, value.find_first_of("\"'>/; \r\n"));
+    }
+  }
+  return label.empty() ? bytes : convert_charset(bytes, label.c_str()).value_or(bytes);
+}
+
 std::string decode_header_value(std::string_view raw_value) {
   const GlibText unfolded(g_mime_utils_header_unfold(std::string(raw_value).c_str()), g_free);
   std::string value;

@@ -16,6 +16,7 @@
 #include "ingest/email/charsets.h"
 #include "ingest/email/html_text.h"
 #include "ingest/file_limits.h"
+#include "ingest/splitting/punctuation.h"
 #include "ingest/text_builder.h"
 
 namespace driftless {
@@ -90,7 +91,8 @@ std::string undo_transfer_encoding(GMimePart* part) {
 Result<std::string> decode_content(GMimePart* part) {
   const char* charset = g_mime_object_get_content_type_parameter(GMIME_OBJECT(part), "charset");
   if (!has_type(GMIME_OBJECT(part), "text", "*") || charset == nullptr) {
-    return undo_transfer_encoding(part);
+    return has_type(GMIME_OBJECT(part), "text", "html") ? convert_html_charset(undo_transfer_encoding(part))
+                                                        : undo_transfer_encoding(part);
   }
   if (std::optional<std::string> text = convert_charset(undo_transfer_encoding(part), charset)) {
     return std::move(*text);
@@ -119,10 +121,21 @@ std::string_view get_extension(GMimeObject* object) {
   return has_type(object, "text", "plain") ? ".txt" : GMIME_IS_MESSAGE_PART(object) ? ".eml" : "";
 }
 
+// A picture, a font, a style sheet or a script of a web archive, or the settings that Word adds to one.
+bool is_page_resource(GMimeObject* object) {
+  const std::unique_ptr<char, decltype(&g_free)> type(
+      g_mime_content_type_get_mime_type(g_mime_object_get_content_type(object)), g_free);
+  const std::string name = absl::AsciiStrToLower(type.get());
+  return starts_with_any(name, {"image/", "font/", "application/font", "application/x-font"}) ||
+         ends_with_any(name, {"/css", "javascript", "/xml", "/x-mso", "/vnd.ms-officetheme"});
+}
+
 class MessageReader {
  public:
-  Result<Email> read_message(GMimeMessage* message, MimeFormat format) && {
-    if (format == MimeFormat::kEmail) {
+  explicit MessageReader(MimeFormat format) : is_web_archive_(format == MimeFormat::kWebArchive) {}
+
+  Result<Email> read_message(GMimeMessage* message) && {
+    if (!is_web_archive_) {
       read_header_fields(message);
     }
     if (GMimeObject* body = g_mime_message_get_mime_part(message)) {
@@ -208,7 +221,10 @@ class MessageReader {
     GMimeObject* object = GMIME_OBJECT(part);
     const bool is_attached = g_mime_part_is_attachment(part) != 0;
     const bool is_body = (has_type(object, "text", "html") || has_type(object, "text", "plain")) &&
-                         !is_attached && g_mime_part_get_filename(part) == nullptr;
+                         (is_web_archive_ || (!is_attached && g_mime_part_get_filename(part) == nullptr));
+    if (is_web_archive_ && is_page_resource(object)) {
+      return {};
+    }
     if (is_body && !is_preferred) {
       read_alternative_body(part);
       return {};
@@ -342,6 +358,7 @@ class MessageReader {
     return {};
   }
 
+  const bool is_web_archive_;
   TextBuilder builder_;
   std::vector<std::string> alternative_texts_;
   ListLabels list_labels_;
@@ -424,7 +441,7 @@ Result<Email> read_email(std::string_view file_bytes, MimeFormat format) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the file is damaged: the e-mail is truncated, or lacks the boundary of a part");
   }
-  return MessageReader().read_message(message.get(), format);
+  return MessageReader(format).read_message(message.get());
 }
 
 }  // namespace driftless

@@ -25,7 +25,8 @@ struct Email {
   std::vector<EmailAttachment> attachments;  // Without the images that the body shows.
 };
 
-// A web archive (MHTML) has the format of an e-mail, but shows no header fields.
+// A web archive (MHTML) has the format of an e-mail, but shows no header fields, and its texts may have
+// names.
 enum class MimeFormat : uint8_t { kEmail, kWebArchive };
 
 // Fails if the e-mail is encrypted or truncated. May be called from several threads.
