@@ -14,7 +14,7 @@ Poppler gives a word's glyphs from left to right, but the two letters of this on
 
 ## Fix
 
-The letters are swapped back where the spelling is impossible: after another alef, and as a word by itself. That left 466 words absent. Elsewhere, `خلال` with the ligature and `خالل`
+The letters are swapped back where the spelling is impossible: after another alef, and as a word by itself (but see [bug 1051](bug-1051-arabic-names.md)). That left 466 words absent. Elsewhere, `خلال` with the ligature and `خالل`
 without it give the same characters, and `pdftotext` has no box for a letter. On a page with an impossible spelling, each such word is therefore also stored with its last pair swapped,
 among the margins. That leaves 93.
 
