@@ -136,3 +136,16 @@ At 32 groups, a node still sends 3 texts for k=10, and 11 instead of 10 for k=10
 | `test_thresholds.py` | Its objective of 25 ms makes a node count as failed after 500 ms of silence, and each shard has one replica. A run on two busy cores got a 429 for such a node. A pause of 0.9 s gives the partial answer. | It repeats only such a search, and requires that one of them has waited for at least half of that time. Every answer that it accepts is still full and exact. **Its author wrote this row, so the change lacks a review.** |
 | A fault run with a wiped etcd member | Probably [etcd issue 14174](https://github.com/etcd-io/etcd/issues/14174): a new member exits if the peer that it asks has not applied its addition. The log is lost, and 18 replacements on a busy core did not repeat it. | The harness waits until every peer lists the member. |
 | An audit seed that passed on a rerun | Unknown. Neither the seed nor the log was kept. | None |
+
+### ThreadSanitizer and the `long` tests
+
+The suppression of `RowBatch::write` is gone: an annotation hides only the call of RocksDB's `Write`. On six to nine busy cores, ThreadSanitizer then reported no race.
+
+| Tests | Under ThreadSanitizer |
+|---|---|
+| Unit tests | 21 of 28 modules passed, without the two skipped tests of `repair`. Time ran out for two tests of `storage`, and for much of `index`, `search`, `embedding`, `ingest`, `cli` and `controller`. |
+| Cluster tests | All 19 smoke tests passed, and 26 others on floors, priorities, repairs, vector files, write batches and searches beside writes. |
+| `test_bulk_load.py` | It times out, because the nodes stay below the write rate that starts the bulk mode. With a lower rate compiled in, it passed. |
+
+Of the 39 `long` tests, 36 passed and two failed as expected. `test_pruned_answers_are_exact[1200000]` was ended after 50 minutes in the checker: for each answer that excluded the only shard,
+it computed the shard of every row. It now skips that loop.

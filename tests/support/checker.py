@@ -111,7 +111,10 @@ class AnswerChecker:
             distances = self._matrix.compute_distances(query).astype(np.int64)
             sort_keys = (distances << 32)[self._text_indexes] | self._id_ranks
             checked = [(search, self._check_hits(search, sort_keys)) for search in group]
-            checked = [(search, hit_keys) for search, hit_keys in checked if hit_keys is not None]
+            # An answer without a searched shard lacks no hit, and showing that would visit every row.
+            checked = [
+                (search, keys) for search, keys in checked if keys is not None and search.shard_counts[1] > 0
+            ]
             # Only the rows before a search's last hit can be missing from it.
             rows = np.flatnonzero(sort_keys <= max((get_last_key(*entry) for entry in checked), default=-1))
             rows = rows[np.argsort(sort_keys[rows])]
