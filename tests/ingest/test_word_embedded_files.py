@@ -173,3 +173,10 @@ def test_imported_html_is_read_in_its_charset(load_file, path, charset):
     html = f'<meta http-equiv=Content-Type content="text/html; charset={charset}"><p>Müller pays €5.</p>'
     write_container(path, IMPORT, "text/html", aFChunk=("chunk.dat", html.encode(charset)))
     assert load_file(path).texts == ["Müller pays €5."]
+
+
+def test_incomplete_document_is_not_counted_as_rejected(cluster, path):
+    write_container(path, make_paragraph(SENTENCE) + IMPORT)
+    result = cluster.run_command("load", "--documents", path, check=False)
+    assert result.stdout.startswith("1 documents submitted, 1 acknowledged, 0 rejected")
+    assert result.returncode == 1 and "its text is incomplete" in result.stderr

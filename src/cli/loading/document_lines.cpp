@@ -36,7 +36,7 @@ class FileLineBuilder {
 
   Result<FileLines> build_lines(const FileContents& contents) && {
     result_.warnings = contents.warnings;
-    result_.errors = contents.errors;
+    result_.unread_parts = contents.errors;
     DRIFTLESS_RETURN_IF_ERROR(find_obsolete_documents(contents));
     for (const FileDocument& document : contents.documents) {
       const std::string suffix = get_suffix(document);

@@ -26,8 +26,9 @@ struct FileLines {
   // The attachments that the file no longer has. Delete them after its lines.
   std::vector<const ListedDocument*> obsolete_documents;
   uint64_t unchanged_count = 0;
-  // One for each attachment that cannot be read, or is refused, and for each unread part of a document.
+  // One for each attachment that cannot be read, or is refused.
   std::vector<std::string> errors;
+  std::vector<std::string> unread_parts;  // One message for each, which does not stop its document.
   std::vector<std::string> warnings;
   bool is_complete = true;  // If false, a predecessor under another ID must stay.
 };

@@ -198,6 +198,10 @@ void DocumentFileLoader::send_lines(const FileWrite& write, Result<FileLines> re
     for (const std::string& warning : result->warnings) {
       report_.print_message("warning: " + warning);
     }
+    for (const std::string& message : result->unread_parts) {
+      report_.report_unread_part(message);
+      record_failure(file, /*is_outdated=*/false);
+    }
     for (const std::string& message : result->errors) {
       report_error(file, message);
     }

@@ -35,6 +35,11 @@ void LoadReport::report_rejection(const BulkSender::LineLocation& location, std:
                                         : fmt::format("{}: {}", location.format_location(), message));
 }
 
+void LoadReport::report_unread_part(std::string_view message) {
+  ++unread_part_count_;
+  print_message(message);
+}
+
 void LoadReport::record_status(const Status& status) {
   if (status) {
     return;
@@ -62,6 +67,10 @@ Status LoadReport::finish_report(const BulkSender& sender, bool prints_passage_c
   if (acknowledged_count + tolerated_count != submitted_count_) {
     return make_error(ErrorCode::kInvalidArgument, "{} of {} {} were rejected", rejected_count_,
                       submitted_count_, unit_);
+  }
+  if (unread_part_count_ != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the text of some {} is incomplete (unread parts: {})",
+                      unit_, unread_part_count_);
   }
   return {};
 }

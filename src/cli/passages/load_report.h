@@ -22,6 +22,8 @@ class LoadReport {
 
   // An empty location means that message names it.
   void report_rejection(const BulkSender::LineLocation& location, std::string_view message);
+  // Makes the load fail, although the document of that part is not rejected.
+  void report_unread_part(std::string_view message);
   // The last error is the load's result, and the earlier ones are printed.
   void record_status(const Status& status);
   void print_message(std::string_view message);
@@ -40,6 +42,7 @@ class LoadReport {
   uint64_t completed_bytes_ = 0;
   uint64_t submitted_count_ = 0;
   uint64_t rejected_count_ = 0;
+  uint64_t unread_part_count_ = 0;
 };
 
 // Returns 0 for a pipe.
