@@ -320,6 +320,12 @@ Result<StructuredText> TextBuilder::finish_text() && {
     add_note_mark(mark);
   }
   add_margin(std::exchange(note_marks_, {}));
+  // Readers record a file's own characters, which append_text() may drop or replace.
+  for (std::string* record : {&result_.omitted_text, &result_.added_text}) {
+    TextBuilder builder;
+    builder.append_text(*record);
+    *record = std::move(builder.result_.text);
+  }
   if (is_too_large()) {
     return make_error(ErrorCode::kTooLarge, "the text exceeds the limit of {} bytes ({} MiB)",
                       kMaxDocumentBytes, kMaxDocumentBytes >> 20);

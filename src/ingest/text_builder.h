@@ -54,6 +54,8 @@ class TextBuilder {
   // Both only record text. See StructuredText.
   void add_omitted_text(std::string_view text);
   void record_added_text(std::string_view text);
+  // flatten_text() discards it.
+  std::string_view get_added_text() const { return result_.added_text; }
 
   // The text so far, without notes and margins. Any other call invalidates it.
   std::string_view get_text() const { return result_.text; }

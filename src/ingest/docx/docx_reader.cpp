@@ -1,5 +1,7 @@
 #include "ingest/docx/docx_reader.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <set>
@@ -23,6 +25,11 @@ namespace driftless {
 namespace {
 
 using NoteTable = absl::flat_hash_map<std::string_view, pugi::xml_node>;
+
+struct RecordSizes {
+  size_t omitted_bytes = 0;
+  size_t added_bytes = 0;
+};
 
 // What the stories of one file share.
 struct WordContext {
@@ -72,6 +79,21 @@ struct WordContext {
     if (added_text.size() < kMaxDocumentBytes) {
       added_text += text;
     }
+  }
+
+  RecordSizes get_record_sizes() const { return {omitted_text.size(), added_text.size()}; }
+
+  void truncate_records(const RecordSizes& sizes) {
+    omitted_text.resize(sizes.omitted_bytes);
+    added_text.resize(sizes.added_bytes);
+  }
+
+  // Calls read_text, and discards what it records. For a story that counts as added as a whole.
+  std::string read_without_records(absl::FunctionRef<std::string()> read_text) {
+    const RecordSizes sizes = get_record_sizes();
+    std::string text = read_text();
+    truncate_records(sizes);
+    return text;
   }
 
   const WordParts& parts;
@@ -185,6 +207,7 @@ class StoryReader {
   std::string read_flat_text() && {
     read_children(root_);
     flush_superscript();
+    context_.record_added_text(builder_.get_added_text());
     return std::move(builder_).flatten_text();
   }
 
@@ -414,7 +437,9 @@ class StoryReader {
       const auto code =
           static_cast<int32_t>(std::strtoul(element.attribute("char").value(), nullptr, 16) & 0x1FFFFF);
       const bool has_symbol_font = std::string_view(element.attribute("font").value()) == "Symbol";
-      append_text(encode_code_point(has_symbol_font ? decode_symbol_font(code) : code));
+      const std::string symbol = encode_code_point(has_symbol_font ? decode_symbol_font(code) : code);
+      name == "sym" ? append_text(symbol, /*is_code=*/false, encode_code_point(code & 0xFFFF))
+                    : append_added_text(symbol);
     } else if (name == "br" || name == "cr") {
       flush_superscript();
       builder_.start_line();
@@ -447,7 +472,8 @@ class StoryReader {
             "a chart or a diagram is not read: its data is missing or has an unknown format");
       } else if (context_.read_graphics.insert(part).second &&
                  !is_one_of(root_.name(), {"chartSpace", "dataModel"})) {
-        add_new_note(StoryReader(context_, part).read_graphic_text());
+        add_new_note(
+            context_.read_without_records([&] { return StoryReader(context_, part).read_graphic_text(); }));
       }
     } else if (name == "altChunk") {
       read_imported_file(element);
@@ -609,8 +635,9 @@ class StoryReader {
     }
     if (const auto note = notes.extract(std::string_view(reference.attribute("id").value()))) {
       ++context_.note_depth;
-      std::string text = StoryReader(context_, note.mapped()).read_flat_text();
-      &notes == &context_.comments ? add_new_note(std::move(text)) : builder_.add_note(std::move(text));
+      const auto read_text = [&] { return StoryReader(context_, note.mapped()).read_flat_text(); };
+      &notes == &context_.comments ? add_new_note(context_.read_without_records(read_text))
+                                   : builder_.add_note(read_text());
       --context_.note_depth;
     }
   }
@@ -654,7 +681,8 @@ class StoryReader {
   }
 
   // is_code marks the text of a field's instruction, which is also the result of a field nested in one.
-  void append_text(std::string_view text, bool is_code = false) {
+  // earlier_text is what release 0.3.0 stored for text, if that differs.
+  void append_text(std::string_view text, bool is_code = false, std::string_view earlier_text = "") {
     if (text.empty() || deletion_depth_ != 0) {
       return;
     }
@@ -680,13 +708,21 @@ class StoryReader {
     if (bound_text_) {
       text = std::exchange(*bound_text_, "");
     }
-    if (bound_text_ || is_in_added_text_) {
-      context_.record_added_text(text);
-    }
+    earlier_text = earlier_text.empty() ? text : earlier_text;
+    std::string decoded;
     if (run_properties_.has_symbol_font.value_or(false)) {
-      append_visible_text(decode_symbol_text(text));
-    } else {
-      append_visible_text(text);
+      decoded = decode_symbol_text(text);
+      text = decoded;
+    }
+    append_visible_text(text);
+    // Release 0.3.0 left struck text in its sentence, and did not decode the font Symbol.
+    const bool has_changed = run_properties_.is_struck.value_or(false) || text != earlier_text;
+    const bool is_added = bound_text_ || is_in_added_text_;
+    if (has_changed && !is_added) {
+      context_.record_omitted_text(earlier_text);
+    }
+    if (has_changed || is_added) {
+      context_.record_added_text(text);
     }
   }
 
@@ -783,18 +819,24 @@ Result<FileText> read_word_document(const WordParts& parts) {
   reader.read_children(body);
   TextBuilder& builder = reader.get_builder();
   const std::vector<pugi::xml_node> visible_margins = list_visible_margins(parts);
+  std::set<std::string> margin_texts;
   for (const pugi::xml_node margin : visible_margins) {
-    builder.add_margin(StoryReader(context, margin).read_flat_text());
+    const RecordSizes sizes = context.get_record_sizes();
+    std::string text = StoryReader(context, margin).read_flat_text();
+    if (!margin_texts.insert(text).second) {
+      context.truncate_records(sizes);
+    }
+    builder.add_margin(std::move(text));
   }
   std::vector<std::string> warnings(context.warnings.begin(), context.warnings.end());
   std::vector<std::string> errors(context.errors.begin(), context.errors.end());
   builder.record_added_text(context.added_text);
+  builder.add_omitted_text(context.omitted_text);  // The margins are stored last.
   for (const pugi::xml_node margin : parts.margins) {
     if (std::ranges::count(visible_margins, margin) == 0) {
       builder.add_omitted_text(StoryReader(context, margin).read_flat_text());
     }
   }
-  builder.add_omitted_text(context.omitted_text);
   Result<StructuredText> document = std::move(builder).finish_text();
   DRIFTLESS_RETURN_IF_ERROR(document);
   FileText result{std::move(*document), std::move(warnings), std::move(errors)};

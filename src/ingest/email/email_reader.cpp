@@ -156,14 +156,25 @@ class MessageReader {
   void read_header_fields(GMimeMessage* message) {
     GMimeHeaderList* headers = g_mime_object_get_header_list(GMIME_OBJECT(message));
     for (const char* name : {"Subject", "From", "To", "Cc", "Bcc", "Date"}) {
+      const GMimeHeader* first_header = g_mime_header_list_get_header(headers, name);
       for (int index = 0; index < g_mime_header_list_get_count(headers); ++index) {
         GMimeHeader* header = g_mime_header_list_get_header_at(headers, index);
         const bool has_name = g_ascii_strcasecmp(g_mime_header_get_name(header), name) == 0;
         if (const std::string value =
                 has_name ? decode_header_value(view_text(g_mime_header_get_raw_value(header))) : "";
             !is_blank(value)) {
+          const size_t offset = builder_.get_text().size();
           builder_.append_text(fmt::format("{}: {}", name, value));
           builder_.start_line();
+          // Release 0.3.0 stored only the first field of a name, as GMime decodes it.
+          const std::string_view earlier_value =
+              header == first_header ? view_text(g_mime_header_get_value(header)) : "";
+          if (earlier_value != value) {
+            TextBuilder earlier;
+            earlier.append_text(is_blank(earlier_value) ? "" : fmt::format("{}: {}", name, earlier_value));
+            builder_.add_omitted_text(earlier.get_text());
+            builder_.record_added_text(builder_.get_text().substr(offset));
+          }
         }
       }
     }

@@ -231,6 +231,9 @@ struct HtmlHandler {
       builder.record_added_text(item_label);
       if (style.is_struck) {
         builder.append_struck_text(text);
+        // Release 0.3.0 left it in its sentence.
+        builder.add_omitted_text(text);
+        builder.record_added_text(text);
       } else if (style.is_superscript) {
         builder.append_superscript(text);
       } else if (style.is_subscript) {

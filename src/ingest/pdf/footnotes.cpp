@@ -42,12 +42,14 @@ bool is_below(const PdfLine& line, const PdfLine& other) {
   return line.box.top > other.box.get_middle();
 }
 
-std::string join_lines(std::span<PdfLine* const> lines) {
+// lines start on page.
+std::string join_lines(std::span<PdfLine* const> lines, PdfPage& page) {
   TextBuilder builder;
   ParagraphWriter writer(builder);
   for (const PdfLine* line : lines) {
     writer.write_line(*line, /*right_edge=*/0);
   }
+  page.added_text += builder.get_added_text();
   return std::move(builder).flatten_text();
 }
 
@@ -171,7 +173,7 @@ void extract_interrupting_note(PdfPage& page, const PdfLine& next_page_line) {
         (is_small || (is_resumed && !is_unfinished(note.back())))) {
       std::vector<PdfLine*> note_lines;
       std::ranges::for_each(note, [&](PdfLine& line) { note_lines.push_back(&line); });
-      body.notes.push_back(join_lines(note_lines));
+      body.notes.push_back(join_lines(note_lines, page));
       lines.resize(begin);
       return;
     }
@@ -187,7 +189,8 @@ void extract_footnotes(std::span<PdfPage> pages) {
   }
   // A footnote may refer to a later one.
   for (auto footnote = footnotes.rbegin(); footnote != footnotes.rend(); ++footnote) {
-    footnote->reference->notes.push_back(join_lines(footnote->lines));
+    footnote->reference->notes.push_back(
+        join_lines(footnote->lines, pages[footnote->lines.front()->page - 1]));
     for (PdfLine* line : footnote->lines) {
       line->notes.clear();
     }

@@ -36,6 +36,7 @@ struct PdfPage {
   std::vector<std::string> margins;            // Texts that are not among the lines.
   std::vector<std::string> alternative_texts;  // See TextBuilder::add_alternative_text().
   std::string moved_text;                      // The characters that release 0.3.0 stored in another order.
+  std::string added_text;                      // The superscripts of its notes that release 0.3.0 dropped.
 };
 
 PdfPage group_page_lines(PageWords words, uint32_t page_number);

@@ -78,7 +78,7 @@ Result<PdfText> read_pages(std::string_view xhtml) {
   write_in_reading_order(pages, builder);
   for (const PdfPage& page : pages) {
     builder.add_omitted_text(page.moved_text);
-    builder.record_added_text(page.moved_text);
+    builder.record_added_text(page.moved_text + page.added_text);
     for (const std::string& text : page.alternative_texts) {
       builder.add_alternative_text(text);
     }

@@ -110,11 +110,11 @@ bool continues_row(const PageBlock& row, const PageBlock& next) {
          });
 }
 
-std::string join_texts(const PageBlock& row) {
+std::string join_texts(const PageBlock& row, std::string (*format_line)(const PdfLine&)) {
   std::string text;
   for (const BlockCell& cell : row.cells) {
     for (const PdfLine* line : cell.lines) {
-      text += format_whole_line(*line) + " ";
+      text += format_line(*line) + " ";
     }
   }
   return text;
@@ -166,10 +166,15 @@ class OrderWriter {
         const bool has_notes = std::ranges::any_of(block.cells, [](const BlockCell& cell) {
           return std::ranges::any_of(cell.lines, [](const PdfLine* line) { return !line->notes.empty(); });
         });
-        const std::string& text = *header_texts_.insert(join_texts(block)).first;
-        if (&block == page_blocks.data() && previous_header_texts.contains(text) && !has_notes &&
-            page_blocks.size() > 1 && ends_within_table(blocks, block)) {
+        const std::string& text = *header_texts_.insert(join_texts(block, format_whole_line)).first;
+        const bool may_repeat = &block == page_blocks.data() && !has_notes && page_blocks.size() > 1;
+        if (may_repeat && previous_header_texts.contains(text) && ends_within_table(blocks, block)) {
           continue;
+        }
+        // Release 0.3.0 dropped the repeat of any earlier first row, and ignored superscripts.
+        const std::string earlier_text = join_texts(block, [](const PdfLine& line) { return line.text; });
+        if (!all_header_texts_.insert(earlier_text).second && may_repeat) {
+          builder_.record_added_text(earlier_text);
         }
       }
       follows_row = block.has_several_cells();
@@ -270,7 +275,8 @@ class OrderWriter {
   TextBuilder& builder_;
   const float line_pitch_;
   ParagraphWriter writer_;
-  absl::flat_hash_set<std::string> header_texts_;  // The first rows of the tables of the last page.
+  absl::flat_hash_set<std::string> header_texts_;      // The first rows of the tables of the last page.
+  absl::flat_hash_set<std::string> all_header_texts_;  // Those of all pages, without superscripts.
 };
 
 }  // namespace

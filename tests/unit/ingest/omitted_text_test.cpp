@@ -18,6 +18,28 @@ TEST(OmittedTextTest, has_the_header_that_no_section_shows) {
   EXPECT_EQ(document.omitted_text, "Initech");
 }
 
+TEST(OmittedTextTest, has_struck_text_and_symbols_before_the_header) {
+  WordParts parts;
+  parts.document = parse_word_part(
+                       "<document><body><p><r><rPr><strike/></rPr><t>o\u00ADld</t></r><r><t>Rent</t>"
+                       R"(<sym font="Symbol" char="F061"/><sym font="Symbol" char="F0B7"/>)"
+                       "</r></p><sectPr/></body></document>",
+                       parts)
+                       .value();
+  parts.margins = {parse_word_part("<hdr><p><r><t>Initech</t></r></p></hdr>", parts).value()};
+  const StructuredText document = read_word_document(parts).value().document;
+  EXPECT_EQ(document.omitted_text, "old\uF061•Initech");
+  EXPECT_EQ(document.added_text, "oldα•");
+}
+
+TEST(OmittedTextTest, has_struck_html_but_no_repeated_header_field) {
+  const FileContents contents =
+      convert_document_bytes("a.eml", "Subject: A\nSubject: B\nContent-Type: text/html\n\n<s>old</s> new")
+          .value();
+  EXPECT_EQ(contents.documents.at(0).omitted_text, "old");
+  EXPECT_EQ(contents.documents.at(0).added_text, "Subject: Bold");
+}
+
 TEST(OmittedTextTest, has_the_markers_of_outlook) {
   const FileContents contents =
       convert_document_bytes("a.eml",
