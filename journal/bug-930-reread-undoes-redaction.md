@@ -29,7 +29,7 @@ A fix that reorders or decodes text, or recovers an e-mail's body, needs a load 
 
 The rule was applied by a script to the output of both releases' readers for 3,360 public documents. It kept the text of 91. The readers now also record struck text, characters of the font Symbol, repeated or newly
 decoded header fields, the superscripts of notes, and the table headers that 0.3.0 dropped. That leaves 46, and adds none: 31 of 2,198 Word files, 15 of 786 PDFs and none of 376 e-mails.
-Most of the 31 are versions of a few test files. No file has a dropped table header as its only difference. In a cluster, a put that removed struck text stayed, with the warning.
+Most of the 31 are versions of a few test files. In a cluster, a put that removed struck text stayed, with the warning.
 
 The rest have reordered PDF words, a footnote that follows another passage now, equations, or another choice of Word's alternative content. Accepting any order would also undo an amendment that swaps two amounts.
 
