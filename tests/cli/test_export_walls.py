@@ -23,6 +23,11 @@ def mail_id(workspace, tmp_path):
     return document_id
 
 
+def write_passages(workspace, document_id, texts, **metadata):
+    line = {"id": document_id, "passages": texts, "metadata": metadata}
+    assert workspace.admin.send_request("POST", "/v1/documents", [line]).expect_json()["errors"] == []
+
+
 def delete_document(workspace, document_id):
     workspace.run_command("delete", f"--filter=document={document_id}", "--confirm")
 
@@ -125,3 +130,32 @@ def test_export_revives_no_passage_that_was_deleted_before_its_wall(workspace, h
     result = workspace.run_command("load", "export.jsonl", check=False)
     assert [passage["id"] for passage in workspace.admin.list_passages()] == ["kept", ids[1]]
     assert result.returncode == 1 and "--allow-wall-removal" in result.stderr
+
+
+@pytest.mark.parametrize("deleted_scope", ["passage", "document"])
+def test_export_adds_no_passage_to_its_document_that_was_deleted_before_its_wall(workspace, deleted_scope):
+    document_id = f"lease-{deleted_scope}"
+    write_passages(workspace, document_id, ["The parties.", "The price."], access="open")
+    workspace.write_file("export.jsonl", workspace.run_command("list").stdout)
+    workspace.admin.put_passage("other", "Lunch.", {"access": "open"})
+    workspace.admin.put_passage(
+        f"{document_id}#1", "The price.", {"document": document_id, "access": "restricted"}
+    )
+    if deleted_scope == "passage":
+        workspace.admin.delete_passage(f"{document_id}#1")
+    else:
+        delete_document(workspace, document_id)
+    secret = workspace.create_key("read", access="restricted")
+    for _ in range(2):
+        assert workspace.run_command("load", "export.jsonl", check=False).returncode == 1
+        assert "The price." not in workspace.run_command("list", api_key=secret).stdout
+
+
+def test_export_undoes_an_update_and_a_shorter_amendment_beside_walls(workspace):
+    write_passages(workspace, "deed", ["The parties.", "The price."], access="open", status="draft")
+    workspace.write_file("export.jsonl", workspace.run_command("list").stdout)
+    secret = workspace.create_key("read", access="restricted")
+    workspace.run_command("update", "--filter=document=deed", "--set=status=signed", "--confirm")
+    write_passages(workspace, "deed", ["The new parties."])
+    workspace.run_command("load", "export.jsonl")
+    assert workspace.count_passages(secret) == 2

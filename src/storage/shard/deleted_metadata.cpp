@@ -7,6 +7,7 @@
 #include "common/hash.h"
 #include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
+#include "storage/tables/row_cursor.h"
 
 namespace driftless {
 namespace {
@@ -182,6 +183,24 @@ Result<bool> was_deleted_with_other_metadata(const Tables& tables, ShardId shard
   return read_deleted_hash(tables, shard, passage_id).map([&](uint64_t hash) {
     return hash != 0 && !is_same_hash(hash, hash_metadata(passage_id, metadata));
   });
+}
+
+Result<bool> was_any_passage_deleted_with_other_metadata(const Tables& tables, ShardId shard,
+                                                         std::string_view document_id,
+                                                         std::string_view metadata) {
+  const uint64_t expected_hash = hash_metadata(format_passage_id({document_id, 0}), metadata);
+  const Key prefix = std::move(Key(shard, StateRow::kDeletedMetadata).append(hash_bytes(document_id)));
+  RowCursor rows(tables, Table::kState, Key(prefix).append(uint64_t{0}),
+                 Key(prefix).append(uint64_t{UINT32_MAX}), std::nullopt);
+  bool differs = false;
+  for (; !differs && rows.has_row(); rows.advance()) {
+    const std::string_view hashes = rows.get_value();
+    for (size_t offset = 0; offset < hashes.size(); offset += kHashBytes) {
+      const uint64_t hash = decode_trailing_number(hashes.substr(offset, kHashBytes));
+      differs |= hash == kDifferingMetadata || ((hash & kSeparateDeletionBit) != 0 && hash != expected_hash);
+    }
+  }
+  return rows.finish().map([&] { return differs; });
 }
 
 Result<bool> was_deleted_only_with_metadata(const Tables& tables, ShardId shard, std::string_view passage_id,

@@ -27,6 +27,12 @@ namespace driftless {
                                                            std::string_view passage_id,
                                                            std::string_view metadata);
 
+// Returns whether that holds for any passage of the document, except for one that was deleted together with
+// the first.
+[[nodiscard]] Result<bool> was_any_passage_deleted_with_other_metadata(const Tables& tables, ShardId shard,
+                                                                       std::string_view document_id,
+                                                                       std::string_view metadata);
+
 // Returns whether the passage has been deleted, and each time with this metadata.
 [[nodiscard]] Result<bool> was_deleted_only_with_metadata(const Tables& tables, ShardId shard,
                                                           std::string_view passage_id,

@@ -15,6 +15,7 @@ namespace {
 // No row of deleted_metadata.h has one of these numbers after the hash of the routing key.
 constexpr uint64_t kDeletedDocumentRowNumber = ~uint64_t{1};
 constexpr uint64_t kDeletedPassageRowNumber = ~uint64_t{2};
+constexpr uint64_t kTruncatedPassageRowNumber = ~uint64_t{5};
 // It is added to the index of a passage without the field `document`, so that those with it sort first.
 constexpr uint64_t kUnnamedIndexOffset = uint64_t{1} << 32;
 
@@ -31,6 +32,12 @@ std::vector<Key> list_deleted_wall_keys(ShardId shard, std::string_view passage_
   }
   const Key prefix = make_deleted_wall_prefix(shard, location->document_id, kDeletedDocumentRowNumber);
   return {Key(prefix).append(location->index), Key(prefix).append(kUnnamedIndexOffset + location->index)};
+}
+
+Key make_truncation_key(ShardId shard, std::string_view passage_id) {
+  const PassageLocation location = parse_passage_id(passage_id).value_or(PassageLocation());
+  return std::move(make_deleted_wall_prefix(shard, location.document_id, kTruncatedPassageRowNumber)
+                       .append(location.index));
 }
 
 RowCursor open_deleted_wall_rows(const Tables& tables, ShardId shard, std::string_view document_id,
@@ -100,17 +107,33 @@ Result<std::string> DeletedWallRows::find_document_record(std::string_view docum
   return entry->second;
 }
 
-Status DeletedWallRows::record_deletion(std::string_view passage_id, std::string_view metadata) {
+Result<std::string> DeletedWallRows::find_truncation_record(std::string_view passage_id) {
+  return load_row(make_truncation_key(shard_, passage_id)).map([](const Row* row) { return row->record; });
+}
+
+const DeletedWallRows::Deletion& DeletedWallRows::compute_deletion(std::string_view passage_id,
+                                                                   std::string_view metadata) {
   const std::string_view routing_key = get_routing_key(passage_id);
   if (last_deletion_.routing_key != routing_key || last_deletion_.metadata != metadata) {
     last_deletion_ = {std::string(routing_key), std::string(metadata),
                       hash_deleted_wall_values(fields_, routing_key, metadata),
                       has_document_field(routing_key, metadata)};
   }
+  return last_deletion_;
+}
+
+Status DeletedWallRows::record_truncation(std::string_view passage_id, std::string_view metadata) {
+  return load_row(make_truncation_key(shard_, passage_id)).map([&](Row* row) {
+    row->record = compute_deletion(passage_id, metadata).record;
+  });
+}
+
+Status DeletedWallRows::record_deletion(std::string_view passage_id, std::string_view metadata) {
+  const Deletion& deletion = compute_deletion(passage_id, metadata);
   DRIFTLESS_RETURN_IF_ERROR(record_creation(passage_id));
   const std::vector<Key> keys = list_deleted_wall_keys(shard_, passage_id);
-  return load_row(last_deletion_.has_document_field ? keys.front() : keys.back()).map([&](Row* row) {
-    row->record = last_deletion_.record;
+  return load_row(deletion.has_document_field ? keys.front() : keys.back()).map([&](Row* row) {
+    row->record = deletion.record;
   });
 }
 

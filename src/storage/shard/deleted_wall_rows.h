@@ -31,8 +31,13 @@ class DeletedWallRows {
   // Returns the record of the first deleted passage that had document_id in the field `document`, as it was
   // before the entry, or an empty string.
   [[nodiscard]] Result<std::string> find_document_record(std::string_view document_id);
+  // Returns the record that the passage ID#N had when a shorter version of its document last removed it, or
+  // an empty string.
+  [[nodiscard]] Result<std::string> find_truncation_record(std::string_view passage_id);
 
   [[nodiscard]] Status record_deletion(std::string_view passage_id, std::string_view metadata);
+  // For a passage that a shorter version of its document removes. Only find_truncation_record() returns it.
+  [[nodiscard]] Status record_truncation(std::string_view passage_id, std::string_view metadata);
   // Removes the record of that passage.
   [[nodiscard]] Status record_creation(std::string_view passage_id);
   // Removes all records that the document had before the entry.
@@ -55,6 +60,7 @@ class DeletedWallRows {
 
   // The result is valid until the next call.
   Result<Row*> load_row(const Key& key);
+  const Deletion& compute_deletion(std::string_view passage_id, std::string_view metadata);
 
   const Tables& tables_;
   const ShardId shard_;

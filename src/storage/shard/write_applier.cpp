@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "access/deleted_wall_values.h"
+#include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
 #include "replication/batch_passages.h"
 #include "replication/line_outcomes.h"
@@ -384,10 +385,13 @@ Result<Version> WriteApplier::apply_document(proto::DocumentMutation& document, 
       }));
   if (tracks_deletions_ && passage_count != 0) {
     DRIFTLESS_RETURN_IF_ERROR(deleted_wall_rows_.record_replacement(document.id()));
-  } else if (tracks_deletions_) {
-    for (const PassageChange& change : std::span(applied_.changes).subspan(first_change)) {
-      DRIFTLESS_RETURN_IF_ERROR(
-          deleted_wall_rows_.record_deletion(change.previous->id, change.previous->metadata));
+  }
+  if (tracks_deletions_) {
+    for (const PassageChange& change : std::span(applied_.changes).subspan(first_change + passage_count)) {
+      const PassageRecord& removed = *change.previous;
+      DRIFTLESS_RETURN_IF_ERROR(passage_count == 0
+                                    ? deleted_wall_rows_.record_deletion(removed.id, removed.metadata)
+                                    : deleted_wall_rows_.record_truncation(removed.id, removed.metadata));
     }
   }
   return passage_count == 0 ? allocate_version() : state_.last_version();
@@ -424,10 +428,8 @@ Result<std::optional<Version>> WriteApplier::check_creation(int index, bool has_
     record = deleted_wall_rows_.find_document_record(location->document_id);
   }
   DRIFTLESS_RETURN_IF_ERROR(record);
-  // A delete from before a wall used its field has left only the hash of all metadata.
-  if (write_.wall_protection().is_strict() && !has_stored_document &&
-      !has_all_wall_fields(*record, wall_rules_.get_fields())) {
-    const Result<bool> differs = was_deleted_with_other_metadata(tables_, shard_, put.id(), put.metadata());
+  if (write_.wall_protection().is_strict() && !has_all_wall_fields(*record, wall_rules_.get_fields())) {
+    const Result<bool> differs = differs_from_deleted_metadata(put, has_stored_document, !record->empty());
     DRIFTLESS_RETURN_IF_ERROR(differs);
     if (*differs) {
       return kWallFieldOmittedVersion;
@@ -452,6 +454,31 @@ Result<std::optional<Version>> WriteApplier::check_creation(int index, bool has_
     }
   }
   return kWallFieldOmittedVersion;
+}
+
+Result<bool> WriteApplier::differs_from_deleted_metadata(const proto::Mutation& put, bool has_stored_document,
+                                                         bool has_wall_record) {
+  const std::string_view routing_key = get_routing_key(put.id());
+  Result<bool> differs = was_deleted_with_other_metadata(tables_, shard_, put.id(), put.metadata());
+  DRIFTLESS_RETURN_IF_ERROR(differs);
+  if (*differs && has_stored_document && !has_wall_record) {
+    return deleted_wall_rows_.find_truncation_record(put.id()).map([&](const std::string& record) {
+      const WallFields& fields = wall_rules_.get_fields();
+      return !has_all_wall_fields(record, fields) ||
+             !repeats_deleted_wall_values(record, fields, routing_key, put.metadata());
+    });
+  }
+  if (*differs || has_stored_document || !parse_passage_id(put.id()) ||
+      (compared_document_.first == routing_key && compared_document_.second == put.metadata()) ||
+      !has_document_field(routing_key, put.metadata())) {
+    return differs;
+  }
+  // The rest of the document may have been put behind a wall after the deletion of this passage.
+  differs = was_any_passage_deleted_with_other_metadata(tables_, shard_, routing_key, put.metadata());
+  if (!differs.value_or(true)) {
+    compared_document_ = {std::string(routing_key), put.metadata()};
+  }
+  return differs;
 }
 
 Version WriteApplier::allocate_version() {

@@ -58,6 +58,10 @@ class WriteApplier {
   // For the put of an absent passage. Returns nothing if it lifts no wall of a deleted one.
   // has_stored_document is whether the put has been compared with a stored passage of its document.
   [[nodiscard]] Result<std::optional<Version>> check_creation(int index, bool has_stored_document);
+  // For a put whose deleted passage lacks the hash of some wall field, so that only the hashes of all
+  // metadata are known. has_wall_record is whether it has the hash of another field.
+  [[nodiscard]] Result<bool> differs_from_deleted_metadata(const proto::Mutation& put,
+                                                           bool has_stored_document, bool has_wall_record);
 
   Version allocate_version();
   // Moves the ID, text and metadata of put, which is that element of list_batch_passages(), into change.
@@ -84,6 +88,8 @@ class WriteApplier {
   DeletedWallRows deleted_wall_rows_{tables_, shard_, wall_rules_.get_fields()};
   absl::flat_hash_map<std::string, std::vector<std::string>> document_metadata_;
   absl::flat_hash_set<std::string> undecided_ids_;
+  // The ID and metadata of the last document that has no passage that was deleted with other metadata.
+  std::pair<std::string, std::string> compared_document_;
 };
 
 }  // namespace driftless
