@@ -36,8 +36,9 @@ Status parse_principals(std::string_view field, const json::value& list, proto::
   return {};
 }
 
-// Leaves the filter's operands unchecked.
-Result<proto::WallRecord> parse_members(const json::value& definition) {
+}  // namespace
+
+Result<proto::WallRecord> parse_wall_members(const json::value& definition) {
   if (!is_json_object(definition)) {
     return make_error(ErrorCode::kInvalidArgument, "a wall must be an object, got {}",
                       abbreviate_json(definition));
@@ -76,8 +77,6 @@ Result<proto::WallRecord> parse_members(const json::value& definition) {
   return wall;
 }
 
-}  // namespace
-
 Status validate_record_name(const json::value& name) {
   const std::string_view text = name.is_string() ? name.get_string().subview() : "";
   const auto is_allowed = [](char character) {
@@ -93,7 +92,7 @@ Status validate_record_name(const json::value& name) {
 }
 
 Result<proto::WallRecord> parse_wall_definition(const json::value& definition, FilterBinder& binder) {
-  Result<proto::WallRecord> wall = parse_members(definition);
+  Result<proto::WallRecord> wall = parse_wall_members(definition);
   DRIFTLESS_RETURN_IF_ERROR(wall);
   DRIFTLESS_RETURN_IF_ERROR(binder.bind_filter(definition.at("filter")));
   return serialize_field_types(binder.get_field_types()).map([&](std::string types) {
@@ -103,7 +102,7 @@ Result<proto::WallRecord> parse_wall_definition(const json::value& definition, F
 }
 
 Result<proto::WallRecord> parse_exported_wall(const json::value& definition) {
-  Result<proto::WallRecord> wall = parse_members(definition);
+  Result<proto::WallRecord> wall = parse_wall_members(definition);
   DRIFTLESS_RETURN_IF_ERROR(wall);
   if (const json::value* field_types = definition.get_object().if_contains("field_types")) {
     Result<std::string> types = serialize_field_types(*field_types);

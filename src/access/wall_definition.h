@@ -33,4 +33,7 @@ proto::WallRecord rename_wall_variant(proto::WallRecord wall);
 // Checks the JSON of ApiKey.field_types or WallRecord.field_types, and returns the value of that field.
 [[nodiscard]] Result<std::string> serialize_field_types(const boost::json::value& field_types);
 
+// Leaves the filter's operands unchecked and the field types empty, so the result depends on no schema.
+[[nodiscard]] Result<proto::WallRecord> parse_wall_members(const boost::json::value& definition);
+
 }  // namespace driftless

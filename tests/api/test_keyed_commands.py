@@ -83,6 +83,25 @@ def test_retry_and_cancellation_of_an_applied_change_undo_nothing(
         assert read_state(admin) == expected
 
 
+@pytest.mark.parametrize("method", ["PUT", "POST"])
+def test_retry_of_an_applied_wall_succeeds_although_it_no_longer_fits(admins, key, method):
+    admin, other_admin = admins
+    field = f"code_{method.lower()}"
+    wall = {"name": field, "filter": {field: ["17", "17-A"]}, "deny": ["key:ann"]}
+    change = (method, f"/v1/walls/{field}" if method == "PUT" else "/v1/walls", wall)
+    # No passage has the field yet, and that refusal is not recorded.
+    for _ in range(2):
+        admin.send_request(*change, key).expect_error(400)
+    admin.put_passage(field, "The rent is due.", {field: "17"})
+    reply = admin.send_request(*change, key).expect_json()
+    admin.declare_field(field, "number")
+    expected = read_state(admin)
+    for headers in (key, key | CANCELLATION):
+        assert other_admin.send_request(*change, headers).expect_json() == reply
+    admin.send_request(*change, {"Idempotency-Key": str(uuid.uuid4())}).expect_error(400)
+    assert read_state(admin) == expected
+
+
 def test_outcome_of_a_wall_change_survives_its_controller(cluster, admins, key):
     admin, _ = admins
     deletion, later_change = CHANGES["delete_wall"]

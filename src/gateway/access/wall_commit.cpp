@@ -1,7 +1,9 @@
 #include "gateway/access/wall_commit.h"
 
 #include "access/wall_definition.h"
+#include "access/wall_load.h"
 #include "common/cluster_version.h"
+#include "common/hash.h"
 #include "common/json.h"
 #include "gateway/access/key_change.h"
 #include "gateway/schema/wall_schema.h"
@@ -20,6 +22,23 @@ Task<Status> WallCommit::identify_request() {
   }
   proto::KeyTableRequest change;
   change.mutable_changed_walls();
+  co_return co_await commit_change(std::move(change), proto::WallRequest::CANCELLED);
+}
+
+Task<Status> WallCommit::resolve_refusal(WallRecords walls, Error refusal) {
+  if (identity_.request_id.empty() || walls.empty()) {
+    co_return tl::unexpected(std::move(refusal));
+  }
+  // No wall can have this name, so its deletion succeeds only as the retry of an applied request.
+  proto::KeyTableRequest query;
+  *query.mutable_changed_walls()->add_walls() = make_wall_deletion("?" + encode_hex(identity_.request_id));
+  const Status status = co_await commit_change(std::move(query), proto::WallRequest::NONE);
+  if (!status) {
+    co_return tl::unexpected(status.error().code == ErrorCode::kNotFound ? refusal : status.error());
+  }
+  // A cancellation stores no wall. Unlike a deletion, it waits for the writes that preceded the change.
+  proto::KeyTableRequest change;
+  *change.mutable_changed_walls()->add_walls() = std::move(walls.front());
   co_return co_await commit_change(std::move(change), proto::WallRequest::CANCELLED);
 }
 

@@ -25,6 +25,10 @@ class WallCommit {
   // plan_wall_load(), and fail if another request has changed one of their walls since that state.
   Task<Status> commit_stages(std::vector<WallRecords> stages, WallIndexPointer planned_walls = nullptr);
 
+  // Ends a request whose walls do not fit the present schema or passages. Succeeds if an earlier attempt has
+  // been applied. Otherwise returns refusal, and records nothing.
+  Task<Status> resolve_refusal(WallRecords walls, Error refusal);
+
   // The gateways that have not confirmed a change.
   const std::set<std::string>& get_unconfirmed_names() const { return unconfirmed_names_; }
 

@@ -16,13 +16,16 @@ namespace {
 namespace json = boost::json;
 
 struct ParsedWalls {
+  // Without it, no filter is compared with the schema.
+  bool binds_filters = true;
   WallRecords walls;
   std::map<std::pair<std::string, bool>, UndeclaredField> fields;
 };
 
 Status add_definition(const json::value& definition, const SchemaPointer& schema, ParsedWalls& parsed) {
   FilterBinder binder(schema);
-  Result<proto::WallRecord> wall = parse_wall_definition(definition, binder);
+  Result<proto::WallRecord> wall =
+      parsed.binds_filters ? parse_wall_definition(definition, binder) : parse_wall_members(definition);
   DRIFTLESS_RETURN_IF_ERROR(wall);
   parsed.walls.push_back(std::move(*wall));
   for (const UndeclaredField& field : binder.get_undeclared_fields()) {
@@ -57,6 +60,11 @@ Status parse_wall_lines(std::string_view body, const SchemaPointer& schema, Pars
   });
 }
 
+Status parse_wall_body(const ApiRequest& request, const SchemaPointer& schema, ParsedWalls& parsed) {
+  return request.http.method == "PUT" ? parse_single_wall(request, schema, parsed)
+                                      : parse_wall_lines(request.http.body, schema, parsed);
+}
+
 // A wall keeps the types that its fields have now.
 Task<Result<WallRecords>> parse_walls(const GatewayContext& context, KeyCache& keys,
                                       const ApiRequest& request) {
@@ -65,10 +73,8 @@ Task<Result<WallRecords>> parse_walls(const GatewayContext& context, KeyCache& k
   if (!schema) {
     co_return tl::unexpected(schema.error());
   }
-  Status status = co_await run_work(&context.workers, [&] {
-    return request.http.method == "PUT" ? parse_single_wall(request, *schema, parsed)
-                                        : parse_wall_lines(request.http.body, *schema, parsed);
-  });
+  Status status =
+      co_await run_work(&context.workers, [&] { return parse_wall_body(request, *schema, parsed); });
   // A field that a wall uses has been checked, so that closing a matter does not read every shard.
   std::vector<UndeclaredField> new_fields;
   const WallIndexPointer walls = keys.get_named_walls();
@@ -93,6 +99,29 @@ HttpResponse make_commit_response(const WallCommit& commit, const Status& status
   return {.body = format_json(body)};
 }
 
+json::object format_stored_walls(const ApiRequest& request, const WallRecords& walls) {
+  return request.http.method == "PUT" ? format_wall(walls.front())
+                                      : json::object{{"acknowledged", walls.size()}};
+}
+
+// The schema or the passages may have changed since an earlier attempt of the request was applied.
+Task<HttpResponse> handle_refusal(const GatewayContext& context, const ApiRequest& request,
+                                  WallCommit& commit, Error refusal) {
+  ParsedWalls parsed;
+  parsed.binds_filters = false;
+  if (refusal.code != ErrorCode::kInvalidArgument) {
+    co_return make_error_response(refusal);
+  }
+  Status status =
+      co_await run_work(&context.workers, [&] { return parse_wall_body(request, nullptr, parsed); });
+  if (!status) {
+    co_return make_error_response(refusal);
+  }
+  json::object body = format_stored_walls(request, parsed.walls);
+  status = co_await commit.resolve_refusal(std::move(parsed.walls), std::move(refusal));
+  co_return make_commit_response(commit, status, std::move(body));
+}
+
 Task<HttpResponse> handle_store(const GatewayContext& context, KeyCache& keys, ApiRequest request) {
   if (const Result<TopologyPointer> topology = context.topology_source.get_topology(); !topology) {
     co_return make_error_response(topology.error());
@@ -104,20 +133,18 @@ Task<HttpResponse> handle_store(const GatewayContext& context, KeyCache& keys, A
   }
   Result<WallRecords> walls = co_await parse_walls(context, keys, request);
   if (!walls) {
-    co_return make_error_response(walls.error());
+    co_return co_await handle_refusal(context, request, commit, walls.error());
   }
-  json::object body;
+  json::object body = format_stored_walls(request, *walls);
   std::vector<WallRecords> stages;
   WallIndexPointer planned_walls;
   if (request.http.method == "PUT") {
-    body = format_wall(walls->front());
     stages.push_back(std::move(*walls));
   } else {
     // Without a lease, the plan could take a replacement for a new wall.
     if (const Status lease = keys.check_lease(); !lease) {
       co_return make_error_response(lease.error());
     }
-    body["acknowledged"] = walls->size();
     planned_walls = keys.get_named_walls();
     stages = co_await run_work(&context.workers,
                                [&] { return plan_wall_load(*planned_walls, std::move(*walls)); });
