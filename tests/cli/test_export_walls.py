@@ -159,3 +159,13 @@ def test_export_undoes_an_update_and_a_shorter_amendment_beside_walls(workspace)
     write_passages(workspace, "deed", ["The new parties."])
     workspace.run_command("load", "export.jsonl")
     assert workspace.count_passages(secret) == 2
+
+
+def test_restore_undoes_a_delete_after_an_amendment_without_metadata(workspace):
+    write_passages(workspace, "loan", ["The rate.", "The term."], access="open")
+    secret = workspace.create_key("read", access="restricted")
+    workspace.run_command("backup", "--repository", "backups")
+    write_passages(workspace, "loan", ["The new rate.", "The term."])
+    delete_document(workspace, "loan")
+    workspace.run_command("restore", "--repository", "backups", "--only-missing")
+    assert workspace.count_passages(secret) == 2

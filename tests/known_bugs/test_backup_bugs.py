@@ -1,8 +1,10 @@
 """A backup that succeeds, and cannot be restored."""
 
 import pytest
+from support.keys import create_admin_key
 from support.memory_bucket import MemoryBucket
 from support.repositories import load_large_shard
+from support.workspace import Workspace
 
 
 @pytest.mark.long
@@ -18,3 +20,19 @@ def test_incremental_backup_reuses_no_silently_damaged_object_of_a_large_shard(s
         backup = repository.run_command(cluster, "backup", check=False)
         verification = repository.run_command(cluster, "backups", "verify", check=False)
     assert backup.returncode != 0 or verification.returncode == 0, verification.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 1047: an amendment reorders a file's metadata"
+)
+def test_restore_undoes_the_delete_of_an_amended_file(start_small_cluster, tmp_path):
+    cluster = start_small_cluster()
+    workspace = Workspace(cluster, create_admin_key(cluster.client, "root"), tmp_path)
+    workspace.write_file("lease.txt", "The rent is due.")
+    workspace.load_files("lease.txt", access="open")
+    workspace.create_key("read", access="restricted")
+    workspace.run_command("backup", "--repository", "backups")
+    workspace.write_document("lease.txt", "The rent is overdue.")
+    workspace.run_command("delete", "--filter=document=lease.txt", "--confirm")
+    workspace.run_command("restore", "--repository", "backups", "--only-missing", check=False)
+    assert workspace.admin.count_passages() == 1

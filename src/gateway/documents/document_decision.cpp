@@ -12,6 +12,7 @@
 #include "common/passages/document_id.h"
 #include "common/passages/document_limits.h"
 #include "gateway/documents/metadata_hash.h"
+#include "gateway/write/content_digest.h"
 #include "schema/document_source.h"
 #include "schema/passage.h"
 #include "schema/schema.h"
@@ -79,6 +80,12 @@ Result<std::string> build_metadata(std::string_view line_metadata, std::string_v
     const Result<json::object> kept_fields = find_kept_fields(metadata, stored);
     DRIFTLESS_RETURN_IF_ERROR(kept_fields);
     metadata.insert(kept_fields->begin(), kept_fields->end());
+    // Shards compare deleted metadata as text, so equal fields keep their order. In a loaded file, the new
+    // order tells a sync that the text has been amended.
+    if (!kept_fields->empty() && find_document_digest(stored.front()).empty() &&
+        canonicalize_json(format_json(metadata)) == canonicalize_json(stored.front())) {
+      return stored.front();
+    }
   }
   std::string text = format_json(std::move(metadata));
   if (text.size() > kMaxMetadataBytes) {
