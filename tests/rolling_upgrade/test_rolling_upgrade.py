@@ -223,13 +223,14 @@ def test_finalized_version_refuses_rollback_and_survives_restore_of_etcd(start_c
     assert "active for cluster" not in cluster.read_current_log("controller-0")
 
 
-def send_finalization_until_answered(cluster):
-    """Return the first response that is not a 503."""
+def send_finalization_until_answered(cluster, final_message=None):
+    """Return the first response that is not a 503, or that contains final_message."""
 
     def send_finalization():
         with contextlib.suppress(*CONNECTION_ERRORS):
             response = cluster.client.send_request("POST", "/v1/cluster/finalize-upgrade")
-            return response.status != 503 and response
+            is_final = response.status != 503 or (final_message and final_message in response.body)
+            return is_final and response
 
     return wait_until(send_finalization, "a controller answers the finalization", interval_s=0)
 
@@ -266,29 +267,43 @@ def test_member_that_only_etcd_knows_prevents_finalization(start_cluster):
     assert finalize_upgrade(cluster).stdout == "the cluster version is 3\n"
 
 
+def finalize_beside_paused_rollback(cluster, name):
+    """Return False if the controller has noticed the rollback, or has been replaced during its own pause."""
+    cluster.kill_processes(name)
+    cluster.wait_for_state(lambda state: state["active_controller"] != name, "another controller is active")
+    cluster.start_processes(name)
+    # The changes of its release show that it has reported to that controller.
+    for binary in (BINARY, NEXT_BINARY):
+        restart_with_binary(cluster, [name], binary)
+    controller = cluster.wait_until_verified()["active_controller"]
+    cluster.kill_processes(name)
+    set_binary(cluster, name, BINARY)
+    cluster.pause_processes(controller)
+    cluster.start_processes(name)
+    cluster.pause_processes(name)
+    cluster.resume_processes(controller)
+    response = send_finalization_until_answered(cluster, final_message=b"has not reported")
+    cluster.resume_processes(name)
+    if response.status in (409, 503):
+        return False
+    assert response.expect_json() == {"cluster_version": 3}
+    return True
+
+
 @pytest.mark.parametrize("name", ["node-2", "gateway-1", "controller-1"])
 def test_promises_hold_beside_a_process_that_a_finalization_has_excluded(
     start_cluster, sample_passages, embedders_by_space, name
 ):
-    """It is rolled back after its last heartbeat, and starts only after the finalization."""
+    """It is rolled back after its last heartbeat, and is paused until the finalization has ended."""
     cluster = start_cluster(controllers=2)
     cluster.client.load_passages(sample_passages)
     restart_with_binary(cluster, cluster.list_names(*ROLES), NEXT_BINARY)
     cluster.wait_until_verified()
     with Workload(cluster.urls, sample_passages, search_rate=40) as workload:
-        cluster.kill_processes(name)
-        cluster.wait_for_state(
-            lambda state: state["active_controller"] != name, "another controller is active"
+        restart_with_binary(cluster, cluster.list_names("controller"), NEXT_BINARY)
+        wait_until(
+            lambda: finalize_beside_paused_rollback(cluster, name), "the finalization succeeds", timeout_s=120
         )
-        cluster.start_processes(name)
-        # The changes of its release show that it has reported to that controller.
-        for binary in (BINARY, NEXT_BINARY):
-            restart_with_binary(cluster, [name], binary)
-        cluster.wait_until_verified()
-        cluster.kill_processes(name)
-        assert send_finalization_until_answered(cluster).expect_json() == {"cluster_version": 3}
-        set_binary(cluster, name, BINARY)
-        cluster.start_processes(name)
         wait_until(lambda: REFUSAL in cluster.read_current_log(name), f"{name} logs its refusal")
         workload.wait_for_progress()
         assert read_stored_version(cluster, name) == 2
