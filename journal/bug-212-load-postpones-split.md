@@ -31,4 +31,4 @@ A load runs at most at a third of one client's speed on a shard that is being co
 
 ## Tests
 
-`leaves_two_thirds_of_the_time_to_a_split`, and `tests/cluster/test_split_during_load.py`, which is marked `long`. The open part shows only as a duration, and has no test in the suite.
+`leaves_two_thirds_of_the_time_to_a_split`, and `tests/cluster/test_split_during_load.py`, which is marked `long`. The expected failure `test_failover_does_not_wait_for_a_write_of_shard_0` shows the open part with a write whose application is blocked.
