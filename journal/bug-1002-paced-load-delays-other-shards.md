@@ -22,4 +22,5 @@ A node has one more thread for each core, and one further.
 
 ## Tests
 
-None. The delay appears only while real searches lower the budget, so only the tester's timed script shows it.
+`PacedWritesTest` exhausts the budget of nodes in its own process, and requires that a small write overtakes eight large ones of another shard. An admission waits for at most 2.5 s,
+so the test repeats an attempt that a stall has spoiled. It takes 4 s. With one pool for both sizes, every attempt of 60 s failed.
