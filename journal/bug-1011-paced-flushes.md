@@ -23,4 +23,7 @@ One more property of each table is read four times a second, while searches wait
 
 ## Tests
 
-One load beside 4,000 searches/s stopped no writes, but neither did one of the earlier build, so the fix is not confirmed. The suite has no test: both need real searches to lower the budget, and the debt shows only as a duration.
+Two cases of `LimitedBudgetTest` lower the budget directly, and each fails without its half of the fix. One queues two small memtables, and requires the exemption.
+The other runs 2 s of exempt work, which used to block the next work for 40 s.
+
+One load beside 4,000 searches/s stopped no writes, but neither did one of the earlier build, so no run of a cluster confirms the fix.
