@@ -26,6 +26,9 @@ The first steps of a change, and those that writes wait for, are not paced. The 
 
 The second update had another filter, and followed a restart. [limits-on-full-nodes.md](limits-on-full-nodes.md) has the cluster.
 
+An independent tester (a model) then showed that the first steps, which all shards take at once, blocked unrelated puts. They now have the small size too. With 96 shards on three nodes and five cores,
+the slowest unrelated put took 1.8 s instead of 3.1 s, and that of a matched passage 2.0 s instead of 6.1 s, in one run each. Without searches, the later steps still have no limit for the whole node.
+
 ## Cost
 
 Without searches, the same cluster updated about 43,000 passages a second. Any search in the last second now selects the paced rate, even on a node with idle cores.

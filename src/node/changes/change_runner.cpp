@@ -84,9 +84,11 @@ Result<proto::FilterChangeStep> plan_first_step(const ReplicaData& data,
     }
     candidates.versions = std::move(matches->versions);
   }
-  Result<StepPlan> plan =
-      plan_step(**view, *queue, data.store->get_change_cache(), queue->get_changes().size() - 1, candidates,
-                {}, {.max_document_text_bytes = kMaxFirstStepDocumentBytes});
+  // All shards of a node take this step at once.
+  StepLimits limits = get_paced_step_limits();
+  limits.max_document_text_bytes = kMaxFirstStepDocumentBytes;
+  Result<StepPlan> plan = plan_step(**view, *queue, data.store->get_change_cache(),
+                                    queue->get_changes().size() - 1, candidates, {}, limits);
   DRIFTLESS_RETURN_IF_ERROR(plan);
   if (plan->step.omits_document()) {
     return make_error(ErrorCode::kTooLarge, "a document is too large for the first step");
