@@ -269,8 +269,11 @@ def test_member_that_only_etcd_knows_prevents_finalization(start_cluster):
 
 def finalize_beside_paused_rollback(cluster, name):
     """Return False if the controller has noticed the rollback, or has been replaced during its own pause."""
-    cluster.kill_processes(name)
+    controllers = [controller for controller in cluster.list_names("controller") if controller != name]
+    cluster.kill_processes(name, *controllers)
+    cluster.start_processes(*controllers)
     cluster.wait_for_state(lambda state: state["active_controller"] != name, "another controller is active")
+    set_binary(cluster, name, NEXT_BINARY)
     cluster.start_processes(name)
     # The changes of its release show that it has reported to that controller.
     for binary in (BINARY, NEXT_BINARY):
@@ -282,31 +285,38 @@ def finalize_beside_paused_rollback(cluster, name):
     cluster.start_processes(name)
     cluster.pause_processes(name)
     cluster.resume_processes(controller)
-    response = send_finalization_until_answered(cluster, final_message=b"has not reported")
+    response = send_finalization_until_answered(cluster, final_message=f"{name} has not reported".encode())
     cluster.resume_processes(name)
     if response.status in (409, 503):
+        assert name in response.expect_error(response.status)
         return False
     assert response.expect_json() == {"cluster_version": 3}
     return True
+
+
+def check_exclusion(cluster, workload, name):
+    wait_until(lambda: REFUSAL in cluster.read_current_log(name), f"{name} logs its refusal")
+    workload.wait_for_progress()
+    assert read_stored_version(cluster, name) == 2
 
 
 @pytest.mark.parametrize("name", ["node-2", "gateway-1", "controller-1"])
 def test_promises_hold_beside_a_process_that_a_finalization_has_excluded(
     start_cluster, sample_passages, embedders_by_space, name
 ):
-    """It is rolled back after its last heartbeat, and is paused until the finalization has ended."""
+    """It is rolled back after its last heartbeat, is paused during the finalization, and then restarts."""
     cluster = start_cluster(controllers=2)
     cluster.client.load_passages(sample_passages)
     restart_with_binary(cluster, cluster.list_names(*ROLES), NEXT_BINARY)
     cluster.wait_until_verified()
     with Workload(cluster.urls, sample_passages, search_rate=40) as workload:
-        restart_with_binary(cluster, cluster.list_names("controller"), NEXT_BINARY)
         wait_until(
             lambda: finalize_beside_paused_rollback(cluster, name), "the finalization succeeds", timeout_s=120
         )
-        wait_until(lambda: REFUSAL in cluster.read_current_log(name), f"{name} logs its refusal")
-        workload.wait_for_progress()
-        assert read_stored_version(cluster, name) == 2
+        check_exclusion(cluster, workload, name)
+        cluster.kill_processes(name)
+        cluster.start_processes(name)
+        check_exclusion(cluster, workload, name)
         restart_with_binary(cluster, [name], NEXT_BINARY)
         cluster.wait_until_verified()
         workload.wait_for_progress()
