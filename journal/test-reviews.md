@@ -104,6 +104,21 @@ These verdicts cover `31ba000c`, and the changes of `tests/audit` in `bae8a6e2`,
 | `lifts_wall` replaces the test for matter 8 | Stricter. It covers each condition of the wall, and both outcomes are still required. |
 | The erasure checker reads only the symbols of a dictionary | **Weaker, fixed.** It skipped the rest of the file too, and now skips only the table's stored form. |
 
+### The process that a finalization excludes
+
+`895399c8` added `test_promises_hold_beside_a_process_that_a_finalization_has_excluded`. `04d98c5c` had to rewrite it, because the fix of bug 710 refuses its schedule.
+An independent tester (a model) found the rewrite **weaker**. Its workload and assertions stayed, but two faults were gone. Both are back:
+
+| Fault | Schedule |
+|---|---|
+| The rolled-back process is running, and paused, during the finalization | It starts and is paused while the active controller is paused (`08e28432`). |
+| All controllers die under load, and no answer may be partial | `08e28432` killed only them. Its reviewer (another model) added that the process dies with them, as in 0.3.0. |
+
+The process then restarts with the earlier release, which keeps the case of `04d98c5c`. The reviewer's two additions have had no review of their own.
+
+The finalization is rightly refused if the controller's pause outlasts its lease of 2 s, or if a heartbeat gets through. Only a refusal that names the process repeats the schedule, under the same
+workload and checks. With a pause of 4 s forced, each role got one 503 and then passed. Without it, six runs in each role passed, in 8 to 12 s each.
+
 ### Tests that were never seen failing
 
 Each of 30 faults was compiled into the word segments, the tokenizer, the encoder, the UTF-8 check, the masks, the direct scan or the interval lookup. The unit tests noticed 29.
