@@ -36,6 +36,8 @@ With ample space it still uses the backlog: the peak was 2.0 GB above the steady
 
 The primary throttles by its own state. A secondary with less room than its primary is protected only by its budget.
 
+[limits-on-full-nodes.md](limits-on-full-nodes.md) has an update and a delete on nodes of 65 million passages.
+
 ## Cost
 
 The update took 36 s, against 43 s with the profiler. The node was idle 51 s later, against 36 s, because its compaction now follows the update. A throttled shard changes about 700 passages a second.

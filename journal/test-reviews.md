@@ -164,3 +164,12 @@ The suppression of `RowBatch::write` is gone: an annotation hides only the call 
 
 Of the 39 `long` tests, 36 passed and two failed as expected. `test_pruned_answers_are_exact[1200000]` was ended after 50 minutes in the checker: for each answer that excluded the only shard,
 it computed the shard of every row. It now skips that loop.
+
+### Reviews of the reviewers' own changes
+
+A model that wrote neither change read both.
+
+| Change | Verdict |
+|---|---|
+| `test_thresholds.py` repeats a search whose only node was silent for the failure timeout | Justified, and slightly weaker. Every answer is still compared with the oracle, but one attempt that waited 250 ms excuses the other repeated ones. |
+| `test_promises_hold_beside_a_process_that_a_finalization_has_excluded` kills the process with all controllers, and restarts it | As strict as under 0.3.0. It has both faults again, and a repeated schedule needs a refusal that names the process. |
