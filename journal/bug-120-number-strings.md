@@ -33,3 +33,11 @@ A string such as `"12.50"`, which is not the shortest spelling of its number, ha
 ## Tests
 
 `tests/api/test_number_strings.py`. `test_a_list_matches_a_range_if_one_element_does` expected a wall to show all that the option matches, and now excepts these strings.
+
+## Regression of the first fix
+
+An independent tester (a model) found that `gte 2020` matched `"3000.50"`, although it leaves out the number 3000.5. A year bound accepts only integers of four digits, but the strings' attributes have the fractions between those.
+A year bound now compares only the usual years, as a date bound did already.
+
+What is left: such a bound leaves out `"2500"`, and matches the number 2500. One interval for each integer and both types of strings fixed that, but the median of 150 searches with `gte 2020` over 20,000 passages rose
+from 1.0-1.2 ms to 14-29 ms. With the usual years it is 1.0-1.2 ms. A separate attribute type for these integers would need only one interval.

@@ -88,10 +88,8 @@ NumberStrings compare_number_strings(const Comparison& comparison, std::span<con
   constexpr size_t kMinTimeDigitCount = 12;
   NumberStrings strings;
   bool has_compact_date = false;
-  bool has_other_date = false;
   for (const Bound& bound : bounds) {
     const Scalar operand(*bound.operand);
-    has_other_date |= !operand.number;
     const bool has_only_digits = std::ranges::all_of(operand.text, absl::ascii_isdigit);
     const bool may_be_time = has_only_digits && operand.text.size() >= kMinTimeDigitCount;
     const std::string_view date_text =
@@ -108,8 +106,12 @@ NumberStrings compare_number_strings(const Comparison& comparison, std::span<con
       add_year_first_months(strings.ambiguous, *year);
     }
   }
-  if (has_compact_date || has_other_date) {
-    std::ranges::copy(has_other_date ? list_strings_between_years() : list_dotted_months(),
+  // Years and dates as bounds leave fractions undecided. Those lie between any two integers, so each accepted
+  // integer costs an interval, and only the usual years get one.
+  const bool compares_only_years =
+      std::ranges::count(comparison.undecided, find_all_attributes(kNumber)) != 0;
+  if (has_compact_date || compares_only_years) {
+    std::ranges::copy(compares_only_years ? list_strings_between_years() : list_dotted_months(),
                       std::back_inserter(strings.ambiguous));
   }
   add_equal_strings(strings.accepted, comparison.accepted);
