@@ -1,8 +1,12 @@
 """The start of a phrase at the end of a passage is highlighted if the next passages complete it."""
 
+import itertools
 import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from support.client import Client, encode_json_lines
 from support.documents import write_documents
 
 pytestmark = pytest.mark.xdist_group("highlights_across_passages")
@@ -57,6 +61,48 @@ def test_each_of_many_passages_gets_its_own_highlights(cluster):
         ["fee without force"],
         ["fee"],
     ] * 75
+
+
+@pytest.mark.parametrize(
+    "versions",
+    [
+        [[f"A sum of {amount} is due on a change of", "control."] for amount in (1, 2)],
+        [["A sum is due on a change of", ending] for ending in ("control.", "law.")],
+    ],
+    ids=["first passage", "successor"],
+)
+@pytest.mark.parametrize(
+    ("path", "fields", "result_field"),
+    [("/v1/search", {"query": "sum", "timeout_ms": 10000}, "hits"), ("/v1/list", {}, "passages")],
+    ids=["search", "list"],
+)
+def test_hit_keeps_its_highlight_during_amendments(cluster, versions, path, fields, result_field):
+    stop = threading.Event()
+
+    def amend_document():
+        writer = Client(cluster.urls[0])
+        for passages in itertools.cycle(versions):
+            body = encode_json_lines([{"id": "deal", "passages": passages}])
+            writer.send_request("POST", "/v1/documents", body).expect_json()
+            if stop.wait(0.01):
+                return
+
+    body = fields | {"contains": ["change of control"], "highlight": True}
+    hit_count = 0
+    with ThreadPoolExecutor(1) as executor:
+        amendments = executor.submit(amend_document)
+        try:
+            while hit_count < 300 and not amendments.done():
+                response = cluster.client.send_request("POST", path, body)
+                if response.status == 503:
+                    assert "writes kept changing" in response.expect_error(503)
+                    continue
+                for hit in response.expect_json()[result_field]:
+                    assert list_highlighted_texts(hit) == ["change of"]
+                    hit_count += 1
+        finally:
+            stop.set()
+        amendments.result()
 
 
 def test_highlight_reveals_nothing_about_a_hidden_passage(start_cluster):

@@ -7,7 +7,7 @@
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
-#include "gateway/routing/replica_call.h"
+#include "gateway/selection/passage_fetch.h"
 #include "gateway/write/request_identity.h"
 #include "gateway/write/request_records.h"
 #include "gateway/write/shard_write.h"
@@ -17,7 +17,6 @@ namespace driftless {
 namespace {
 
 constexpr std::chrono::seconds kGetTimeout{3};
-constexpr std::chrono::milliseconds kGetHedgeDelay{15};
 
 HttpResponse make_write_response(const ApiRequest& request, const Result<proto::WriteResponse>& reply,
                                  std::string_view content_tag) {
@@ -100,22 +99,11 @@ Result<PassageWrite> build_write(const ApiRequest& request) {
   return write;
 }
 
-Task<Result<proto::GetResponse>> fetch_passage(const GatewayContext& context, std::string id) {
-  proto::GetRequest message;
-  message.set_id(std::move(id));
-  const auto read_passage = [&] {
-    const ShardId shard = context.topology_source.get_shard_map().find_passage_shard(message.id());
-    message.set_shard(to_underlying(shard));
-    return call_any_replica<proto::GetResponse>(context, shard, message, Clock::now() + kGetTimeout,
-                                                kGetHedgeDelay);
-  };
-  co_return co_await repeat_after_split(context, read_passage);
-}
-
 // The attempt that applied may have had the same JSON in other bytes, such as another order of members.
 Task<> respond_with_stored_tag(const GatewayContext& context, ApiRequest request, proto::WriteResponse reply,
                                std::string content_tag, HttpResponder respond) {
-  const Result<proto::GetResponse> stored = co_await fetch_passage(context, request.path_parameter);
+  const Result<proto::GetResponse> stored =
+      co_await fetch_passage(context, request.path_parameter, Clock::now() + kGetTimeout);
   if (stored && stored->passage().version() == reply.versions(0)) {
     content_tag = compute_content_tag(stored->passage().text(), stored->passage().metadata());
   }
@@ -213,7 +201,8 @@ Task<HttpResponse> handle_get(const GatewayContext& context, ApiRequest request)
   if (!topology) {
     co_return make_error_response(topology.error());
   }
-  const Result<proto::GetResponse> reply = co_await fetch_passage(context, request.path_parameter);
+  const Result<proto::GetResponse> reply =
+      co_await fetch_passage(context, request.path_parameter, Clock::now() + kGetTimeout);
   Result<HttpResponse> response = reply.and_then(
       [&](const proto::GetResponse& found) { return make_passage_response(found, request, **topology); });
   if (!response) {

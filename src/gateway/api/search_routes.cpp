@@ -40,7 +40,7 @@ struct SearchCall {
   std::string audited_query;
   HitFields fields;
   Duration timeout{};
-  std::unique_ptr<Highlighter> highlighter;
+  std::vector<std::string> highlights;  // Parallel to the hits, if the search asks for them.
 };
 
 std::string format_hit_ids(const SearchAnswer& answer) {
@@ -177,24 +177,56 @@ class SearchHandler {
  private:
   Task<Result<std::string>> format_answer(const SearchCall& call, const SearchAnswer& answer,
                                           TimePoint start_time) {
-    Result<std::vector<std::string>> highlights;
-    if (call.highlighter) {
-      std::vector<HighlightedPassage> passages;
-      passages.reserve(answer.hits.size());
-      for (const SearchHit& hit : answer.hits) {
-        passages.push_back({hit.id, hit.text.view()});
-      }
-      highlights =
-          co_await highlight_passages(context_, *call.highlighter, passages, call.caller.mandatory_filter);
-      if (!highlights) {
-        co_return tl::unexpected(highlights.error());
-      }
-    }
     co_return co_await run_sized_work(context_, count_hit_bytes(answer.hits), [&] {
       return format_search_answer(
-          answer, {call.fields, call.caller.may_see_versions(), Clock::now() - start_time, *highlights},
+          answer, {call.fields, call.caller.may_see_versions(), Clock::now() - start_time, call.highlights},
           *call.memory);
     });
+  }
+
+  Task<Result<SearchAnswer>> search_hits(const SchemaPointer& schema, SearchRequest request) {
+    if (request.hits_per_group != 0) {
+      return search_groups(context_, search_service_, schema, std::move(request));
+    }
+    return search_service_.search(std::move(request));
+  }
+
+  // Sets call.highlights. Repeats the search if a write comes between it and the reads for the highlights.
+  Task<Result<SearchAnswer>> search_with_highlights(SearchCall& call, SchemaPointer schema,
+                                                    SearchRequest request) {
+    const TimePoint start_time = Clock::now();
+    const TimePoint refusal_time = start_time + Duration(call.timeout) * 5 / 6;
+    HighlightAttempts attempts;
+    while (true) {
+      Result<SearchAnswer> answer = co_await search_hits(schema, request);
+      if (!answer) {
+        co_return answer;
+      }
+      std::vector<HighlightedPassage> passages;
+      passages.reserve(answer->hits.size());
+      for (const SearchHit& hit : answer->hits) {
+        passages.push_back({hit.id, hit.text.view()});
+      }
+      Highlighter highlighter(read_text_conditions(request.filter), request.query);
+      Result<std::vector<std::string>> highlights =
+          co_await highlight_passages(context_, highlighter, passages, call.caller, refusal_time, attempts);
+      if (highlights) {
+        call.highlights = std::move(*highlights);
+        co_return answer;
+      }
+      const TimePoint now = Clock::now();
+      if (now >= refusal_time && highlights.error().code != ErrorCode::kInvalidArgument) {
+        co_return make_error(ErrorCode::kOverloaded,
+                             "the reads for the highlights cannot end within timeout_ms={}",
+                             std::chrono::ceil<std::chrono::milliseconds>(call.timeout).count());
+      }
+      if (highlights.error().code != ErrorCode::kConflict) {
+        co_return tl::unexpected(highlights.error());
+      }
+      request.client_timeout = request.client_timeout.value_or(request.timeout);
+      request.timeout = std::chrono::ceil<std::chrono::milliseconds>(start_time + call.timeout - now);
+      call.memory->resize(0);
+    }
   }
 
   // Searches under the binder's schema.
@@ -211,9 +243,6 @@ class SearchHandler {
     call.audited_query = call.caller.audit ? request.query : "";
     call.fields = search->fields;
     call.timeout = request.timeout;
-    if (search->has_highlights) {
-      call.highlighter = std::make_unique<Highlighter>(read_text_conditions(request.filter), request.query);
-    }
     if (const Status status = check_phrases_are_decidable(context_, request.filter); !status) {
       co_return tl::unexpected(status.error());
     }
@@ -223,10 +252,10 @@ class SearchHandler {
     if (!binder.has_used_schema()) {
       std::ignore = std::string(std::move(call.body));
     }
-    if (request.hits_per_group != 0) {
-      co_return co_await search_groups(context_, search_service_, binder.get_schema(), std::move(request));
+    if (search->has_highlights) {
+      co_return co_await search_with_highlights(call, binder.get_schema(), std::move(request));
     }
-    co_return co_await search_service_.search(std::move(request));
+    co_return co_await search_hits(binder.get_schema(), std::move(request));
   }
 
   // The shards reject a search under an old schema, so the cached one serves until a search fails.

@@ -10,6 +10,7 @@
 #include "gateway/api/selection_request.h"
 #include "gateway/selection/passage_highlights.h"
 #include "gateway/selection/passage_listing.h"
+#include "gateway/selection/shard_selection.h"
 #include "gateway/write/request_records.h"
 #include "words/text/characters.h"
 #include "words/text/highlighter.h"
@@ -24,14 +25,15 @@ constexpr auto kListFields = std::to_array<std::string_view>(
 
 Task<Result<std::vector<std::string>>> highlight_page(const GatewayContext& context,
                                                       const Selection& selection, const PassagePage& page,
-                                                      const Caller& caller) {
+                                                      const Caller& caller, HighlightAttempts& attempts) {
   Highlighter highlighter(read_text_conditions(selection.filter), "");
   std::vector<HighlightedPassage> passages;
   passages.reserve(page.passages.size());
   for (const proto::StoredPassage& passage : page.passages) {
     passages.push_back({passage.id(), passage.text()});
   }
-  co_return co_await highlight_passages(context, highlighter, passages, caller.mandatory_filter);
+  co_return co_await highlight_passages(context, highlighter, passages, caller,
+                                        Clock::now() + kShardReadTimeout, attempts);
 }
 
 Result<std::string> format_list_page(const Selection& selection, const PassagePage& page,
@@ -54,17 +56,22 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
     co_return tl::unexpected(position.error());
   }
   MemoryReservation& memory = *request.http.response_memory;
-  const auto page =
-      co_await list_passages(context, selection->filter, *position, *limit, memory, selection->order);
-  if (!page) {
-    co_return tl::unexpected(page.error());
-  }
+  const size_t initial_bytes = memory.get_byte_count();
+  Result<PassagePage> page;
   Result<std::vector<std::string>> highlights;
-  if (selection->has_highlights) {
-    highlights = co_await highlight_page(context, *selection, *page, request.caller);
-    if (!highlights) {
-      co_return tl::unexpected(highlights.error());
+  HighlightAttempts attempts;
+  do {
+    memory.resize(initial_bytes);
+    page = co_await list_passages(context, selection->filter, *position, *limit, memory, selection->order);
+    if (!page) {
+      co_return tl::unexpected(page.error());
     }
+    if (selection->has_highlights) {
+      highlights = co_await highlight_page(context, *selection, *page, request.caller, attempts);
+    }
+  } while (!highlights && highlights.error().code == ErrorCode::kConflict);
+  if (!highlights) {
+    co_return tl::unexpected(highlights.error());
   }
   co_return co_await run_sized_work(context, memory.get_byte_count(), [&] {
     return format_list_page(*selection, *page, request.caller, context.topology_source.get_shard_map(),

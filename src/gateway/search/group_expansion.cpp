@@ -171,7 +171,7 @@ bool covers_hits(const SearchAnswer& later, const SearchAnswer& earlier, size_t 
 // Gives search the time until deadline.
 Task<Result<SearchAnswer>> search_until(SearchService& search_service, SearchRequest search,
                                         TimePoint deadline) {
-  search.client_timeout = search.timeout;
+  search.client_timeout = search.client_timeout.value_or(search.timeout);
   search.timeout = std::max(std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()),
                             std::chrono::milliseconds(1));
   return search_service.search(std::move(search));

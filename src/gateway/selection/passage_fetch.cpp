@@ -11,6 +11,7 @@ constexpr size_t kFullPageBytes = size_t{4} << 20;
 // The first round shows how large the passages are, and a later one takes as many as should fill the page.
 constexpr size_t kFirstRoundPassageCount = 128;
 constexpr std::chrono::milliseconds kFetchRetryInterval{5};
+constexpr std::chrono::milliseconds kGetHedgeDelay{15};
 
 // Replaces each passage by the stored one with its version.
 Task<Status> fetch_from_shard(const GatewayContext& context, ShardId shard,
@@ -83,6 +84,18 @@ Task<Result<std::vector<proto::StoredPassage>>> fetch_leading_passages(const Gat
   }
   co_return make_error(ErrorCode::kUnavailable, "no replica of shard {} returned a listed passage",
                        to_underlying(shard));
+}
+
+Task<Result<proto::GetResponse>> fetch_passage(const GatewayContext& context, std::string id,
+                                               TimePoint deadline) {
+  proto::GetRequest message;
+  message.set_id(std::move(id));
+  const auto read_passage = [&] {
+    const ShardId shard = context.topology_source.get_shard_map().find_passage_shard(message.id());
+    message.set_shard(to_underlying(shard));
+    return call_any_replica<proto::GetResponse>(context, shard, message, deadline, kGetHedgeDelay);
+  };
+  co_return co_await repeat_after_split(context, read_passage);
 }
 
 Task<Result<proto::DocumentPageResponse>> read_document_page(const GatewayContext& context,

@@ -1,4 +1,4 @@
-// Reads the texts and metadata of selected passages by their versions or their document. The context must
+// Reads the texts and metadata of selected passages by their IDs, versions or document. The context must
 // have a topology.
 #pragma once
 
@@ -23,6 +23,10 @@ struct PassagePage {
 Task<Result<std::vector<proto::StoredPassage>>> fetch_leading_passages(const GatewayContext& context,
                                                                        ShardId shard,
                                                                        std::span<const Version> versions);
+
+// A linearizable read of one passage. It applies no wall.
+Task<Result<proto::GetResponse>> fetch_passage(const GatewayContext& context, std::string id,
+                                               TimePoint deadline);
 
 // Sends request, which needs no shard, to that of its document.
 Task<Result<proto::DocumentPageResponse>> read_document_page(const GatewayContext& context,
