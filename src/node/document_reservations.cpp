@@ -7,23 +7,70 @@
 #include "replication/write_condition.h"
 
 namespace driftless {
+namespace {
 
-Status DocumentReservations::check_write(const proto::WriteBatch& batch, TimePoint now) const {
-  if (reservations_.empty()) {
+// A refused write loses its position unless it is repeated within this time.
+constexpr Duration kWaiterLifetime = std::chrono::seconds(2);
+
+std::vector<uint64_t> list_document_hashes(const proto::WriteBatch& batch) {
+  std::vector<uint64_t> hashes;
+  for (const proto::DocumentMutation& document : batch.documents()) {
+    hashes.push_back(hash_bytes(document.id()));
+  }
+  for (const proto::Mutation& mutation : batch.mutations()) {
+    if (const std::optional<PassageLocation> location = parse_passage_id(mutation.id())) {
+      hashes.push_back(hash_bytes(location->document_id));
+    }
+  }
+  if (const std::string& id = batch.filter_change().start().definition().document_id(); !id.empty()) {
+    hashes.push_back(hash_bytes(id));
+  }
+  return hashes;
+}
+
+// Equal for the attempts of one batch. A request ID may be empty, or shared by several batches.
+uint64_t compute_waiter_key(const proto::WriteBatch& batch) {
+  if (!batch.documents().empty()) {
+    return hash_bytes(batch.request_id() + batch.documents(0).id());
+  }
+  return hash_bytes(batch.request_id() + (batch.mutations().empty()
+                                              ? batch.filter_change().start().definition().SerializeAsString()
+                                              : batch.mutations(0).SerializeAsString()));
+}
+
+}  // namespace
+
+Status DocumentReservations::admit_write(const proto::WriteRequest& request, TimePoint now) {
+  const bool is_reserving = request.reservation_ms() != 0;
+  if (reservations_.empty() && waiters_.empty()) {
     return {};
   }
-  const uint64_t owner = hash_bytes(batch.request_id());
-  const auto is_reserved = [&](std::string_view document_id) {
-    const auto found = reservations_.find(hash_bytes(document_id));
-    return found != reservations_.end() && found->second.owner != owner && now < found->second.expiry_time;
-  };
-  const auto has_reserved_document = [&](const proto::Mutation& mutation) {
-    const std::optional<PassageLocation> location = parse_passage_id(mutation.id());
-    return location && is_reserved(location->document_id);
-  };
-  if (std::ranges::any_of(batch.documents(), is_reserved, &proto::DocumentMutation::id) ||
-      std::ranges::any_of(batch.mutations(), has_reserved_document) ||
-      is_reserved(batch.filter_change().start().definition().document_id())) {
+  absl::erase_if(waiters_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+  const uint64_t owner = hash_bytes(request.batch().request_id());
+  const uint64_t key = compute_waiter_key(request.batch());
+  auto queued = waiters_.extract(key);
+  Waiter waiter =
+      queued ? std::move(queued.mapped()) : Waiter{{is_reserving, next_sequence_number_++}, {}, {}};
+  bool is_blocked = false;
+  for (const uint64_t document_hash : list_document_hashes(request.batch())) {
+    const auto has_precedence = [&](const auto& entry) {
+      return entry.second.rank < waiter.rank && entry.second.document_hashes.contains(document_hash);
+    };
+    const auto found = reservations_.find(document_hash);
+    const bool is_reserved = found != reservations_.end() && now < found->second.expiry_time;
+    if (is_reserved ? found->second.owner != owner
+                    : is_reserving && std::ranges::any_of(waiters_, has_precedence)) {
+      waiter.document_hashes.insert(document_hash);
+      is_blocked = true;
+    }
+  }
+  if (!is_blocked && !is_reserving) {
+    return {};
+  }
+  waiter.expiry_time =
+      now + std::min<Duration>(kWaiterLifetime, std::chrono::milliseconds(request.timeout_ms()));
+  waiters_.emplace(key, std::move(waiter));
+  if (is_blocked) {
     return make_error(ErrorCode::kConflict, "an earlier write has reserved a document");
   }
   return {};
@@ -31,11 +78,20 @@ Status DocumentReservations::check_write(const proto::WriteBatch& batch, TimePoi
 
 DocumentReservations::Claim DocumentReservations::reserve_documents(const proto::WriteRequest& request,
                                                                     TimePoint now) {
+  const uint64_t owner = hash_bytes(request.batch().request_id());
   if (request.reservation_ms() == 0) {
+    // A request stops reserving when another of its documents has made progress.
+    for (const proto::DocumentMutation& document : request.batch().documents()) {
+      const auto found = reservations_.find(hash_bytes(document.id()));
+      if (found != reservations_.end() && found->second.owner == owner) {
+        reservations_.erase(found);
+      }
+    }
     return {};
   }
   absl::erase_if(reservations_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
-  Claim claim{hash_bytes(request.batch().request_id()), std::chrono::milliseconds(request.reservation_ms())};
+  Claim claim{owner, compute_waiter_key(request.batch()),
+              std::chrono::milliseconds(request.reservation_ms())};
   for (const proto::DocumentMutation& document : request.batch().documents()) {
     reservations_[claim.document_hashes.emplace_back(hash_bytes(document.id()))] = {
         claim.owner, now + std::chrono::milliseconds(request.timeout_ms())};
@@ -45,6 +101,9 @@ DocumentReservations::Claim DocumentReservations::reserve_documents(const proto:
 
 void DocumentReservations::finish_write(const Claim& claim, std::span<const Version> versions,
                                         TimePoint now) {
+  if (!claim.document_hashes.empty() && !versions.empty()) {
+    waiters_.erase(claim.waiter_key);
+  }
   for (size_t index = 0; index < claim.document_hashes.size(); ++index) {
     const auto found = reservations_.find(claim.document_hashes[index]);
     if (found == reservations_.end() || found->second.owner != claim.owner) {

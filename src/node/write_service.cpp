@@ -194,7 +194,7 @@ void WriteService::run_ready_actions(ShardWrites& writes) {
   }
 }
 
-Result<ReplicaDataPointer> WriteService::admit_write(const proto::WriteRequest& request) const {
+Result<ReplicaDataPointer> WriteService::admit_write(const proto::WriteRequest& request) {
   const ShardId shard{request.ticket().shard()};
   const Result<ReplicaDriver*> driver = find_primary(shard);
   DRIFTLESS_RETURN_IF_ERROR(driver);
@@ -209,13 +209,13 @@ Result<ReplicaDataPointer> WriteService::admit_write(const proto::WriteRequest& 
   ShardStore& store = *(*driver)->get_data()->store;
   DRIFTLESS_RETURN_IF_ERROR(
       check_no_document_waits(store.get_change_cache(), *store.share_state(), request.batch()));
-  DRIFTLESS_RETURN_IF_ERROR(reservations_.check_write(request.batch(), Clock::now()));
   const size_t shard_bytes = shards_.at(shard).pending_bytes;
   if (shard_bytes >= kMaxShardPendingBytes || (shard_bytes > 0 && pending_bytes_ >= kMaxPendingBytes)) {
     return make_error(ErrorCode::kOverloaded,
                       "too many pending writes: shard_bytes={} (limit {}), node_bytes={} (limit {})",
                       shard_bytes, kMaxShardPendingBytes, pending_bytes_, kMaxPendingBytes);
   }
+  DRIFTLESS_RETURN_IF_ERROR(reservations_.admit_write(request, Clock::now()));
   return (*driver)->get_data();
 }
 

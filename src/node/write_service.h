@@ -40,7 +40,7 @@ class WriteService {
   // Runs action when the earlier tickets are done. The ticket must be claimed.
   void finish_ticket(const proto::WriteTicket& ticket, Callback<void()> action);
   void run_ready_actions(ShardWrites& writes);
-  [[nodiscard]] Result<ReplicaDataPointer> admit_write(const proto::WriteRequest& request) const;
+  [[nodiscard]] Result<ReplicaDataPointer> admit_write(const proto::WriteRequest& request);
   void handle_write(proto::WriteRequest request, Responder<proto::WriteResponse> respond);
   void propose_write(const proto::WriteTicket& ticket, Result<std::string> payload, TimePoint deadline,
                      WriteCallback on_applied);

@@ -152,7 +152,8 @@ std::vector<proto::DocumentMutation> DocumentRounds::take_mutations() {
     return mutations;
   }
   for (proto::DocumentMutation& mutation : round.decider.value().take_mutations()) {
-    if (mutation.change_case() == proto::DocumentMutation::CHANGE_NOT_SET && !rules_.records_refusals) {
+    if (mutation.change_case() == proto::DocumentMutation::CHANGE_NOT_SET && !rules_.records_refusals &&
+        !has_reserved_documents_) {
       finish_decided_lines(mutation.lines());
     } else {
       for (proto::DocumentLineOutcome& line : *mutation.mutable_lines()) {

@@ -60,6 +60,8 @@ class DocumentRounds {
   // and kInvalidArgument if the shard has refused its metadata. Returns any other failure, which ends the
   // request.
   [[nodiscard]] Status record_result(size_t mutation_index, const Status& result);
+  // Later rounds also send the mutations that change nothing, since only a write ends a reservation.
+  void record_reservation() { has_reserved_documents_ = true; }
 
  private:
   struct Line {
@@ -97,6 +99,7 @@ class DocumentRounds {
   std::vector<FinishedLine> finished_;
   // Cleared once one of several lines of a document may not fit the schema, so that its shard checks each.
   bool combines_lines_ = true;
+  bool has_reserved_documents_ = false;
   std::optional<Round> round_;
 };
 

@@ -141,6 +141,9 @@ class DocumentWrite {
       co_return status ? read_status : status;
     }
     has_sent_batch_ = true;
+    if (reservation != Duration::zero()) {
+      rounds.record_reservation();
+    }
     ClientConnection connection = make_client_connection(request_);
     connection.reservation_duration = std::chrono::ceil<std::chrono::milliseconds>(reservation);
     status = co_await await_callback<Status>([&](Callback<void(Status)> on_done) {

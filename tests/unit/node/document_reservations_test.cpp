@@ -23,9 +23,15 @@ class DocumentReservationsTest : public testing::Test {
     return request;
   }
 
-  bool admits_document(const std::string& request_id, const std::string& id, Duration elapsed = {}) const {
-    return reservations.check_write(make_document_write(request_id, {id}).batch(), kStart + elapsed)
-        .has_value();
+  static proto::WriteRequest make_put(const std::string& id) {
+    proto::WriteRequest request;
+    request.set_timeout_ms(10'000);
+    request.mutable_batch()->add_mutations()->set_id(id);
+    return request;
+  }
+
+  bool admits_document(const std::string& request_id, const std::string& id, Duration elapsed = {}) {
+    return reservations.admit_write(make_document_write(request_id, {id}), kStart + elapsed).has_value();
   }
 
   static constexpr TimePoint kStart{};
@@ -54,14 +60,57 @@ TEST_F(DocumentReservationsTest, failed_write_releases_only_its_own_reservations
 
 TEST_F(DocumentReservationsTest, delays_the_puts_and_changes_of_the_document) {
   reservations.reserve_documents(make_document_write("large", {"lease"}), kStart);
-  proto::WriteBatch puts;
-  puts.add_mutations()->set_id("lease");
-  EXPECT_TRUE(reservations.check_write(puts, kStart));
-  puts.add_mutations()->set_id("lease#3");
-  EXPECT_FALSE(reservations.check_write(puts, kStart));
-  proto::WriteBatch change;
-  change.mutable_filter_change()->mutable_start()->mutable_definition()->set_document_id("lease");
-  EXPECT_FALSE(reservations.check_write(change, kStart));
+  proto::WriteRequest puts = make_put("lease");
+  EXPECT_TRUE(reservations.admit_write(puts, kStart));
+  puts.mutable_batch()->add_mutations()->set_id("lease#3");
+  EXPECT_FALSE(reservations.admit_write(puts, kStart));
+  proto::WriteRequest change;
+  change.mutable_batch()->mutable_filter_change()->mutable_start()->mutable_definition()->set_document_id(
+      "lease");
+  EXPECT_FALSE(reservations.admit_write(change, kStart));
+}
+
+TEST_F(DocumentReservationsTest, admits_waiting_puts_first_and_then_reservations_in_order) {
+  const auto claim = reservations.reserve_documents(make_document_write("first", {"lease"}), kStart);
+  EXPECT_FALSE(admits_document("second", "lease"));
+  EXPECT_FALSE(admits_document("third", "lease"));
+  EXPECT_FALSE(reservations.admit_write(make_put("lease#0"), kStart));
+  EXPECT_FALSE(reservations.admit_write(make_put("lease#1"), kStart));
+  EXPECT_TRUE(admits_document("first", "lease"));
+  reservations.finish_write(claim, std::vector<Version>{7}, kStart);
+  EXPECT_TRUE(admits_document("unrelated", "nda"));
+  for (const char* id : {"lease#1", "lease#0"}) {
+    EXPECT_FALSE(admits_document("second", "lease"));
+    EXPECT_TRUE(reservations.admit_write(make_put(id), kStart));
+  }
+  EXPECT_FALSE(admits_document("third", "lease"));
+  EXPECT_TRUE(admits_document("second", "lease"));
+  const auto second_claim = reservations.reserve_documents(make_document_write("second", {"lease"}), kStart);
+  reservations.finish_write(second_claim, {}, kStart);
+  EXPECT_FALSE(admits_document("third", "lease"));
+  EXPECT_TRUE(admits_document("second", "lease"));
+  reservations.finish_write(second_claim, std::vector<Version>{8}, kStart);
+  EXPECT_FALSE(admits_document("fourth", "lease"));
+  EXPECT_TRUE(admits_document("third", "lease"));
+}
+
+TEST_F(DocumentReservationsTest, write_without_reservation_releases_the_documents_of_its_request) {
+  proto::WriteRequest request = make_document_write("large", {"lease"});
+  const auto claim = reservations.reserve_documents(request, kStart);
+  reservations.finish_write(claim, std::vector<Version>{kConditionFailedVersion}, kStart);
+  request.set_reservation_ms(0);
+  EXPECT_FALSE(reservations.admit_write(make_put("lease#0"), kStart));
+  EXPECT_TRUE(reservations.admit_write(request, kStart));
+  reservations.reserve_documents(request, kStart);
+  EXPECT_TRUE(reservations.admit_write(make_put("lease#0"), kStart));
+}
+
+TEST_F(DocumentReservationsTest, write_that_is_not_repeated_loses_its_position) {
+  const auto claim = reservations.reserve_documents(make_document_write("first", {"lease"}), kStart);
+  EXPECT_FALSE(reservations.admit_write(make_put("lease#0"), kStart));
+  reservations.finish_write(claim, std::vector<Version>{7}, kStart);
+  EXPECT_FALSE(admits_document("second", "lease", seconds(1)));
+  EXPECT_TRUE(admits_document("second", "lease", seconds(2)));
 }
 
 }  // namespace
