@@ -163,7 +163,7 @@ The suppression of `RowBatch::write` is gone: an annotation hides only the call 
 | `test_bulk_load.py` | It times out, because the nodes stay below the write rate that starts the bulk mode. With a lower rate compiled in, it passed. |
 
 Of the 39 `long` tests, 36 passed and two failed as expected. `test_pruned_answers_are_exact[1200000]` was ended after 50 minutes in the checker: for each answer that excluded the only shard,
-it computed the shard of every row. It now skips that loop.
+it computed the shard of every row. It now skips that loop, and the test passed in 441 s.
 
 ### Reviews of the reviewers' own changes
 
