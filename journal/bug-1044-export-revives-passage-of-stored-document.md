@@ -13,3 +13,7 @@ It now leaves them in rows of their own, which only this comparison reads. The r
 `--allow-wall-removal` for a passage with other metadata if an amendment removed it before the wall or the upgrade, or if a document line has followed its delete.
 
 **Tests.** `test_export_adds_no_passage_to_its_document_that_was_deleted_before_its_wall` and `test_export_undoes_an_update_and_a_shorter_amendment_beside_walls`.
+
+**Still open.** Another independent tester (a model) showed two further histories. If the rest of the document is deleted later, its shared record counts as the passage's own, and the passage's differing hash is skipped.
+Testing the hash only for a borrowed record failed, because `find_passage_record` returns the shared row too. Always testing it would refuse an export after any update and delete. And a truncation record is never removed,
+so it can excuse a later delete. `test_export_revives_no_walled_passage_after_its_document_is_deleted` is expected to fail.

@@ -24,3 +24,5 @@ One of 341 e-mails changed, from 13,140 to 8,333 characters, and lost no distinc
 ## Tests
 
 `test_html_alternative_is_stored_only_if_its_content_differs`.
+
+Still open: the stored plain body keeps a URL within its sentence, so a phrase across it is missed, as under 0.3.0. A second reading without the URLs was not tried.

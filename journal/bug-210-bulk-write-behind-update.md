@@ -57,3 +57,6 @@ The reservation needs cluster version 2.
 
 `full_step_reports_how_many_blocked_documents_it_has`, `DocumentReservationsTest`, `DocumentRoundsTest` and `tests/api/test_contended_documents.py`.
 A cluster test of puts beside four amendments of 300 kB passed without the queue too, and was not kept.
+
+An independent tester (a model) then found that requests with two large documents in opposite orders waited for each other: 7 of 16 got a 503. A round that reserves now sends its documents in the order of their IDs.
+The tester's script then had 42 successes and no 503, in one run. The suite has no test of that order.

@@ -34,3 +34,6 @@ No process restarted by itself, and the counts of the updates and of the delete 
 - The slow-node rule of [bug 213](bug-213-slow-replica.md) evicted healthy nodes five times in the last three minutes of the load. It now averages over a minute during a load.
   A second load with `7d5de282` took 907 s and had no such eviction, and no refusal for lack of memory. It still had 16 evictions of single replicas in its first minute.
 - During the first update, 226 epochs evicted a stalled replica for a moment.
+
+The same update on `7d5de282`, without searches, took 20 minutes and 20.2 GiB, and was not refused for lack of memory. It had one eviction of a slow node, and 195 epochs with a stalled replica.
+In its last 10 s and just after it, one node missed its heartbeats at least three times, without a restart. The cause was not examined.

@@ -260,6 +260,7 @@ def test_unreadable_alternative_is_named_and_the_body_is_stored(load_part):
         ("#x { display: block }", 'id="x" style="display: inline-block"', "200Agents"),
         ("span { display: block !important }", 'style="display: inline"', "200 Agents"),
         ('</style><style media="print">span { display: block }', "", "200Agents"),
+        ('</style><style media="print, only screen">span { display: block }', "", "200 Agents"),
         (".other span { display: block } @media print { span { display: block } }", "", "200Agents"),
     ],
 )

@@ -143,7 +143,10 @@ struct HtmlHandler {
         style.match_states);
     if (name == "style") {
       const std::string media = absl::AsciiStrToLower(std::string(find_attribute(attributes, "media")));
-      style.is_for_screen = is_any_of(trim_white_space(media), {"", "all", "screen"});
+      style.is_for_screen =
+          is_any_of(trim_white_space(media), {"", "all"}) ||
+          (media.find("screen") != std::string::npos && media.find('(') == std::string::npos &&
+           !trim_white_space(media).starts_with("not "));
     }
     if (style.is_css_block) {
       builder.end_word();
