@@ -23,3 +23,62 @@ expected to fail also checks nothing about what the system does guarantee there.
 | 4.10b | `test_node_without_any_processor_time_is_left_out_by_name_until_it_runs` |
 | 4.20 | `test_last_intact_in_sync_replica_waits_for_the_printed_command_and_loses_nothing` |
 | 63.2 | `test_clone_of_running_nodes_waits_and_leaves_the_original_alone_without_a_declaration` |
+
+## The argument for each limit
+
+A limit belongs in the fault model only if no fix is possible. A model checked each row of `8841b4e5` by reading. Nothing was run for the arguments below.
+
+| Limit | Argument |
+|---|---|
+| A write that is held and not cancelled | [Bug 1.11](bug-1-11-abandoned-write.md) |
+| A proxy's retry without a key or condition | [Bug 1.22](bug-1-22-repeating-proxy.md) |
+| A majority of a shard's disks is lost | [Below](#lost-disks) |
+| A majority of the file systems is rolled back | [Bug 1.18](bug-1-18-outdated-majority.md#what-stays-open), and [bug 32.1](bug-32-01-files-restored-in-place.md) for logs that are overwritten in place |
+| etcd is restored together with an old disk, or to before a placement | [Below](#etcd-and-a-disk-from-the-past) |
+| A majority is declared lost, but keeps running | [Bug 1.18](bug-1-18-outdated-majority.md#what-stays-open) |
+| One such node, or its clone, while shard 0 accepts no writes | [Below](#a-silent-node-while-shard-0-accepts-no-writes), and only in part |
+| A clone of a node that is cut off with a second one | [Bug 1.17](bug-1-17-two-processes-under-one-name.md#what-stays-open) |
+| A copy of the cluster gets a `--lost` | [Bug 63.2](bug-63-02-clone-stops-the-original.md) |
+| All clocks of a gateway stop | [Bug 3.18](bug-3-18-key-lease-clocks.md) |
+| A bit flips in memory | [Bug 1.21](bug-1-21-flipped-bit-in-the-index.md) |
+| A process lies | [Below](#false-messages) |
+
+The loss of etcd without a snapshot had a row too. It makes no answer wrong and loses no write, so it is now among the failures that cost availability. Nothing shows that it cannot be fixed: a controller
+already recovers the placement and the keys from the members after a restore.
+
+### Lost disks
+
+Writes must continue while a minority of a shard's replicas is down, so an acknowledged write may be on a bare majority of the disks. If those are destroyed, no copy exists.
+
+### etcd and a disk from the past
+
+Take a moment at which etcd and the disks are copied, and two runs. In the first, all processes crash at that moment, and some never return. In the second, the cluster goes on and acknowledges writes. Then etcd and
+some disks are set back to the copies, and every process that knows more stays away. The running processes read the same bytes and get the same messages in both. The first run must recover without an operator, so the second does too, without the later writes.
+
+For a copy from before a shard's first placement, the first run is the first start of a new cluster. For voters that return with empty disks, [bug 1.8](bug-1-08-empty-replica-confirms-restored-etcd.md) has the run that must recover.
+
+This covers an etcd whose disks are set back. `etcdutl snapshot restore` writes a new Raft log, so a controller might notice it, and then wait for every node. That [was not built](etcd-restore.md), because it
+misses the other kind of restore. So a narrower limit may be possible.
+
+### A silent node while shard 0 accepts no writes
+
+The writes of its shard [have to wait](unfenced-scans.md#one-outage-cannot-be-removed), since no floor can tell the gateways of its eviction. `--lost` ends that wait. A true declaration and a false one give the controller the same
+messages, and the side that is cut off gets the same ones as in a healthy cluster. So both sides serve.
+
+Two parts of that row have no such argument:
+
+- A restart that looks like the same disk also ends the wait, and a current clone looks like one. Waiting for the floor instead would be safe, and would stop that shard's writes until shard 0 returns or an operator acts.
+- Only the active controller remembers the floor that it still owes, in its `FloorLedger`. If it changes before shard 0 returns, the outdated answers continue until the node reaches a peer or a controller.
+  Storing that floor in the shard's record would end them with shard 0's return.
+
+### False messages
+
+A member certificate is an admin key, so its holder can delete or replace any passage by a valid request. Without that, agreement despite one lying replica still needs four of them, and a shard has three by default.
+
+## Other exclusions
+
+| Exclusion | Reason |
+|---|---|
+| A shard forgets an idempotency key after 4 million writes. | A key is an arbitrary string, so a forgotten one looks new, and remembering all takes unbounded space. |
+| Requests for several documents are no transactions. | That is the product's scope, and no failure. |
+| Failures that cost availability | Every answer stays right, or says that it is partial. Bugs [4.2](bug-4-02-gateway-without-controller.md), [4.10](bug-4-10-healthy-shards.md), [4.20](bug-4-20-tolerated-failures-need-operator.md) and [3.3](bug-3-03-revoked-key-keeps-working.md), and the entries on [scans](unfenced-scans.md) and [splits](split-audit.md), have the cases. |
