@@ -151,7 +151,10 @@ std::vector<proto::DocumentMutation> DocumentRounds::take_mutations() {
     round.sent_lines.resize(mutations.size());
     return mutations;
   }
-  for (proto::DocumentMutation& mutation : round.decider.value().take_mutations()) {
+  std::vector<proto::DocumentMutation> decided_mutations = round.decider.value().take_mutations();
+  // Requests that reserve their documents in different orders would wait for each other.
+  std::ranges::stable_sort(decided_mutations, {}, &proto::DocumentMutation::id);
+  for (proto::DocumentMutation& mutation : decided_mutations) {
     if (mutation.change_case() == proto::DocumentMutation::CHANGE_NOT_SET && !rules_.records_refusals &&
         !has_reserved_documents_) {
       finish_decided_lines(mutation.lines());

@@ -123,12 +123,7 @@ class DocumentWrite {
     std::vector<std::vector<std::string>> deleted_ids;  // By mutation, which is also its number in plan.
     const auto decide_line = [&] { return rounds.decide_next_line(); };
     const auto plan_batches = [&] {
-      std::vector<proto::DocumentMutation> mutations = rounds.take_mutations();
-      // Requests that reserve their documents in different orders would wait for each other.
-      if (reservation != Duration::zero()) {
-        std::ranges::sort(mutations, {}, &proto::DocumentMutation::id);
-      }
-      for (proto::DocumentMutation& mutation : mutations) {
+      for (proto::DocumentMutation& mutation : rounds.take_mutations()) {
         deleted_ids.push_back(request_.caller.audit ? list_deleted_ids(mutation)
                                                     : std::vector<std::string>());
         mutation.set_requires_listed_deletions(request_.caller.audit &&
