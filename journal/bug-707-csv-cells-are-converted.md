@@ -19,6 +19,8 @@ The exceptions remain: short plain numbers, clause numbers such as `8.1.2`, and 
 
 A number gets it if it has over 15 digits and is at least 10¹². Marking every number of over 15 digits failed: scores have 17, and must stay sortable.
 
+A tester then saw Calc convert `TRUE ` and ` false`, so the names of booleans are compared without surrounding white space.
+
 ## Cost
 
 Cells such as `5%` and `1 May 2024` now show an apostrophe, and are text. The names of months are the English ones. Excel itself was not run.

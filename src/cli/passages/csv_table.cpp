@@ -1,5 +1,6 @@
 #include "cli/passages/csv_table.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
@@ -52,8 +53,8 @@ bool is_rounded_number(const std::string& text) {
 }
 
 bool is_boolean_name(std::string_view text) {
-  return absl::EqualsIgnoreCase({text.data(), text.size()}, "true") ||
-         absl::EqualsIgnoreCase({text.data(), text.size()}, "false");
+  const absl::string_view name = absl::StripAsciiWhitespace({text.data(), text.size()});
+  return absl::EqualsIgnoreCase(name, "true") || absl::EqualsIgnoreCase(name, "false");
 }
 
 std::string format_cell(const json::value& value) {

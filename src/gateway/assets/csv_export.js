@@ -23,7 +23,7 @@ function formatCell(value) {
   const { read: length } = new TextEncoder().encodeInto(text, cellBuffer);
   text = length < text.length ? `${text.slice(0, length)}...` : text;
   const isUnsafe = FORMULA_PATTERN.test(text) || (NUMBER_PATTERN.test(text) && !UNCHANGED_NUMBER_PATTERN.test(text))
-    || (typeof value === "string" && /^(?:true|false)$/i.test(text));
+    || (typeof value === "string" && /^(?:true|false)$/i.test(text.trim()));
   return `"${isUnsafe ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
 

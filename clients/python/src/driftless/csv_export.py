@@ -38,7 +38,7 @@ def format_cell(value: object) -> str:
     if (
         FORMULA_PATTERN.match(text)
         or (NUMBER_PATTERN.fullmatch(text) and not UNCHANGED_NUMBER_PATTERN.fullmatch(text))
-        or (isinstance(value, str) and text.lower() in ("true", "false"))
+        or (isinstance(value, str) and text.strip().lower() in ("true", "false"))
     ):
         text = "'" + text
     return '"' + text.replace('"', '""') + '"'
