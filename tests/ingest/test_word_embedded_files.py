@@ -68,7 +68,7 @@ def make_packaged_file(name, content):
     return make_compound_file("\1Ole10Native", struct.pack("<I", len(stream)) + stream)
 
 
-def make_metafile(*texts):
+def make_metafile(*texts, options=0):
     """Each of texts is x, y and a text, whose characters are 10 units wide."""
     records = struct.pack("<II80x", 1, 88)
     for x, y, text in texts:
@@ -76,7 +76,9 @@ def make_metafile(*texts):
             4 * len(text), b"\0"
         )
         records += (
-            struct.pack("<II28x2i3I16xI", 84, 76 + len(data), x, y, len(text), 76 + 4 * len(text), 0, 76)
+            struct.pack(
+                "<II28x2i3I16xI", 84, 76 + len(data), x, y, len(text), 76 + 4 * len(text), options, 76
+            )
             + data
         )
     return records
@@ -121,6 +123,12 @@ def test_object_of_another_type_has_the_text_of_its_picture(load_file, path):
     picture = make_metafile((0, 0, "Month"), (50, 0, "ly rent"), (200, 0, "$1,200"), (0, 20, "Deposit"))
     write_container(path, make_object(), oleObject=("a.xlsx", b"PK"), image=("a.emf", picture))
     assert load_file(path).texts == ["See the exhibit.", "Monthly rent\t$1,200\nDeposit"]
+
+
+def test_picture_with_glyph_indexes_is_named(cluster, path):
+    body = make_paragraph(SENTENCE, '<w:r><w:pict><v:imagedata r:id="image"/></w:pict></w:r>')
+    write_container(path, body, image=("a.emf", make_metafile((0, 0, "5HQW"), options=0x10)))
+    assert "word/a.emf is read only in part" in cluster.run_command("load", "--documents", path).stderr
 
 
 @pytest.mark.parametrize(

@@ -536,14 +536,18 @@ class StoryReader {
         (part->extension == ".emf" && !context_.read_pictures.insert(part->part_name).second)) {
       return;
     }
-    const Result<std::string> text = part->extension == ".emf"
-                                         ? context_.parts.unpack_file(part->part_name).map(read_metafile_text)
-                                         : std::string();
-    if (!text) {
-      context_.add_warning("a picture " + text.error().message);
+    const Result<MetafileText> picture =
+        part->extension == ".emf" ? context_.parts.unpack_file(part->part_name).map(read_metafile_text)
+                                  : MetafileText();
+    if (!picture) {
+      context_.add_warning("a picture " + picture.error().message);
+    } else if (picture->has_unreadable_text) {
+      context_.add_warning(fmt::format(
+          "the picture {} is read only in part: it is damaged, or has glyph indexes instead of characters",
+          make_printable(abbreviate_text(part->part_name, 80))));
     }
-    textless_picture_count_ += !text || text->empty() ? 1 : 0;
-    add_new_note(text.value_or(""));
+    textless_picture_count_ += !picture || picture->text.empty() ? 1 : 0;
+    add_new_note(picture ? picture->text : "");
   }
 
   void read_list_field(std::string_view instruction) {
@@ -812,6 +816,7 @@ Result<FileText> read_word_document(const WordParts& parts) {
     return make_error(ErrorCode::kInvalidArgument, "the file is an Office file, but no Word document");
   }
   WordContext context(parts);
+  std::ranges::for_each(parts.errors, [&](const std::string& error) { context.add_error(error); });
   context.footnotes = index_notes(parts.footnotes);
   context.endnotes = index_notes(parts.endnotes);
   context.comments = index_notes(parts.comments);

@@ -25,7 +25,7 @@ struct SectionVisitor : pugi::xml_tree_walker {
     }
     for (const auto& [key, margin] : current_margins) {
       if ((key.first != "first" || is_switched_on(section.child("titlePg"))) &&
-          (key.first != "even" || is_switched_on(parts.settings.child("evenAndOddHeaders")))) {
+          (key.first != "even" || parts.may_show_even_margins)) {
         visible_margins.insert(margin);
       }
     }

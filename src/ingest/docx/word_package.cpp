@@ -82,7 +82,13 @@ class PackageReader {
     const auto related = read_relationships(main->part_name);
     DRIFTLESS_RETURN_IF_ERROR(related);
     DRIFTLESS_RETURN_IF_ERROR(read_related_parts(*related, parts_.document));
-    DRIFTLESS_RETURN_IF_ERROR(read_graphics(*related, parts_.document));
+    // These come last, so that a part whose failure refuses the file never exceeds a limit because of them.
+    read_optional_parts(*relationships);
+    read_optional_parts(*related);
+    read_graphics(*related, parts_.document);
+    for (const auto& [name, root] : story_parts_) {
+      read_graphics(record_failure(read_relationships(name)), root);
+    }
     read_data_stores(*relationships);
     read_data_stores(*related);
     return std::move(parts_);
@@ -165,7 +171,7 @@ class PackageReader {
     return relationships;
   }
 
-  // Returns null for a part that holds nothing to read.
+  // Returns null unless the text cannot be read without the part.
   pugi::xml_node* select_destination(const Relationship& relationship) {
     static constexpr auto kMembers = std::to_array<std::pair<std::string_view, pugi::xml_node WordParts::*>>({
         {"officeDocument", &WordParts::document},
@@ -173,17 +179,10 @@ class PackageReader {
         {"numbering", &WordParts::numbering},
         {"footnotes", &WordParts::footnotes},
         {"endnotes", &WordParts::endnotes},
-        {"comments", &WordParts::comments},
-        {"settings", &WordParts::settings},
-        {"extended-properties", &WordParts::properties},
-        {"extendedProperties", &WordParts::properties},
     });
     for (const auto& [type, member] : kMembers) {
       if (type == relationship.type) {
-        const bool is_absent_metadata = (member == &WordParts::properties || member == &WordParts::settings ||
-                                         member == &WordParts::comments) &&
-                                        locate_part(relationship.part_name) < 0;
-        return is_absent_metadata ? nullptr : &(parts_.*member);
+        return &(parts_.*member);
       }
     }
     return relationship.type == "header" || relationship.type == "footer" ? &parts_.margins.emplace_back()
@@ -197,30 +196,51 @@ class PackageReader {
         const Result<pugi::xml_node> root = read_part(relationship.part_name);
         DRIFTLESS_RETURN_IF_ERROR(root);
         *destination = parts_.related_parts[{source, relationship.id}] = *root;
-        if (!source.empty()) {
-          DRIFTLESS_RETURN_IF_ERROR(
-              read_relationships(relationship.part_name).and_then([&](const auto& related) {
-                return read_graphics(related, *root);
-              }));
+        if (!source.empty() && destination != &parts_.styles && destination != &parts_.numbering) {
+          story_parts_.emplace_back(relationship.part_name, *root);
         }
       }
     }
     return {};
   }
 
-  Status read_graphics(const std::vector<Relationship>& relationships, pugi::xml_node source) {
+  // Returns an empty value if result is an error, which it adds to WordParts::errors.
+  template <typename Value>
+  Value record_failure(Result<Value> result) {
+    if (!result) {
+      parts_.errors.push_back(result.error().message);
+    }
+    return std::move(result).value_or(Value());
+  }
+
+  // The settings and the properties have no text, so a failure to read them needs no message.
+  void read_optional_parts(const std::vector<Relationship>& relationships) {
+    for (const auto& [type, name, id] : relationships) {
+      if (locate_part(name) < 0) {
+        continue;
+      }
+      if (type == "comments") {
+        parts_.comments = record_failure(read_part(name));
+        story_parts_.emplace_back(name, parts_.comments);
+      } else if (type == "settings") {
+        const Result<pugi::xml_node> settings = read_part(name);
+        parts_.may_show_even_margins = !settings || is_switched_on(settings->child("evenAndOddHeaders"));
+      } else if (type == "extended-properties" || type == "extendedProperties") {
+        parts_.properties = read_part(name).value_or(pugi::xml_node());
+      }
+    }
+  }
+
+  void read_graphics(const std::vector<Relationship>& relationships, pugi::xml_node source) {
     for (const Relationship& relationship : relationships) {
       if ((relationship.type == "chart" || relationship.type == "diagramData") &&
           locate_part(relationship.part_name) >= 0) {
-        const Result<pugi::xml_node> root = read_part(relationship.part_name);
-        DRIFTLESS_RETURN_IF_ERROR(root);
-        parts_.related_parts[{source, relationship.id}] = *root;
+        parts_.related_parts[{source, relationship.id}] = record_failure(read_part(relationship.part_name));
       } else {
         parts_.related_files[{source, relationship.id}] = {relationship.part_name,
                                                            find_extension(relationship)};
       }
     }
-    return {};
   }
 
   // The name of an imported part often ends with ".dat" or ".bin".
@@ -274,6 +294,8 @@ class PackageReader {
   const Archive archive_;
   const std::shared_ptr<WordUsage> usage_;
   WordParts parts_;
+  // The names and root elements of the notes, comments, headers and footers.
+  std::vector<std::pair<std::string, pugi::xml_node>> story_parts_;
   // By the lowercase name or extension of a part. They are read at the first imported part.
   std::optional<std::map<std::string, std::string_view>> media_types_;
 };

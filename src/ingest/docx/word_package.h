@@ -35,9 +35,10 @@ struct WordParts {
   pugi::xml_node footnotes;
   pugi::xml_node endnotes;
   pugi::xml_node comments;
-  pugi::xml_node settings;
   pugi::xml_node properties;            // The application's, with the page count.
   std::vector<pugi::xml_node> margins;  // Headers and footers.
+  bool may_show_even_margins = false;   // Also if the settings are unreadable.
+  std::vector<std::string> errors;      // Of the unreadable parts whose text is missing from the others.
   // Headers, footers, charts and diagrams, by the root element of the part that refers to them, and the ID.
   std::map<std::pair<pugi::xml_node, std::string>, pugi::xml_node> related_parts;
   std::map<std::pair<pugi::xml_node, std::string>, RelatedFile> related_files;  // With the same keys.
