@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <map>
 #include <set>
 
 #include "common/limits.h"
@@ -91,16 +92,21 @@ struct WordContext {
   // Calls read_text, and discards what it records. For a story that counts as added as a whole.
   std::string read_without_records(absl::FunctionRef<std::string()> read_text) {
     const RecordSizes sizes = get_record_sizes();
+    const bool was_in_new_story = std::exchange(is_in_new_story, true);
     std::string text = read_text();
+    is_in_new_story = was_in_new_story;
     truncate_records(sizes);
     return text;
   }
 
   const WordParts& parts;
   const WordStyles styles;
-  WordNumbering numbering;
-  // From the first LISTNUM field on, the numbers of release 0.3.0, which did not count such fields.
-  std::optional<WordNumbering> earlier_numbering;
+  const WordNumbering numbering;
+  // By the name of their root element, the states that several notes or margins share.
+  std::map<std::string_view, WordNumbering::State> list_states;
+  // That of release 0.3.0, which had one for all stories, and counted no comment and no LISTNUM field.
+  WordNumbering::State earlier_list_state;
+  bool is_in_new_story = false;  // One that release 0.3.0 did not read.
   // By ID. A note is removed when it is read, so that references cannot multiply it.
   NoteTable footnotes;
   NoteTable endnotes;
@@ -137,9 +143,12 @@ pugi::xml_node find_next_paragraph(pugi::xml_node paragraph) {
   return std::string_view(next.name()) == "p" ? next : pugi::xml_node();
 }
 
-// Whether paragraph joins the next one.
+// Whether paragraph joins the next one, because its mark is deleted or it holds a large initial.
 bool joins_next_paragraph(pugi::xml_node paragraph) {
-  return is_deleted(paragraph.child("pPr").child("rPr")) && !find_next_paragraph(paragraph).empty();
+  const pugi::xml_node properties = paragraph.child("pPr");
+  const std::string_view drop_cap = properties.child("framePr").attribute("dropCap").value();
+  return (is_deleted(properties.child("rPr")) || drop_cap == "drop" || drop_cap == "margin") &&
+         !find_next_paragraph(paragraph).empty();
 }
 
 bool is_one_of(std::string_view name, Words names) {
@@ -233,7 +242,7 @@ class StoryReader {
     bool is_visible = false;
     bool is_in_result = false;
     bool hides_result = false;
-    bool is_reference = false;
+    bool is_reference = false;  // It or an enclosing field shows a copy of other text.
     size_t earlier_text_count = 0;
   };
 
@@ -404,10 +413,20 @@ class StoryReader {
       return;
     }
     const WordProperties properties = context_.styles.resolve_paragraph(paragraph);
-    label_ = context_.numbering.count_paragraph(properties);
-    earlier_label_ = context_.earlier_numbering ? context_.earlier_numbering->count_paragraph(properties).text
-                                                : label_.text;
+    label_ = context_.numbering.count_paragraph(properties, get_list_state());
+    if (!context_.is_in_new_story) {
+      earlier_label_ = context_.numbering.count_paragraph(properties, context_.earlier_list_state).text;
+    }
     label_.style.is_heading = properties.outline_level.value_or(kBodyOutlineLevel) < kBodyOutlineLevel;
+  }
+
+  // Word counts separately in the body, the footnotes, the endnotes, the margins, each text box and each
+  // comment.
+  WordNumbering::State& get_list_state() {
+    const std::string_view name = root_.name();
+    return is_one_of(name, {"footnote", "endnote", "hdr", "ftr"})
+               ? context_.list_states[name == "ftr" ? "hdr" : name]
+               : list_state_;
   }
 
   void read_run(pugi::xml_node run) {
@@ -550,14 +569,6 @@ class StoryReader {
     add_new_note(picture ? picture->text : "");
   }
 
-  void read_list_field(std::string_view instruction) {
-    if (!context_.earlier_numbering) {
-      context_.earlier_numbering = context_.numbering;
-    }
-    append_separate_word(
-        context_.numbering.count_field(parse_list_field(instruction), has_run_text_, label_.position));
-  }
-
   void read_field_character(pugi::xml_node element) {
     const std::string_view type = element.attribute("fldCharType").value();
     if (type == "begin") {
@@ -574,8 +585,11 @@ class StoryReader {
     }
   }
 
+  bool is_in_reference() const { return !fields_.empty() && fields_.back().is_reference; }
+
   void begin_field(Field field) {
     field.is_visible = is_visible();
+    field.is_reference = is_in_reference();
     field.earlier_text_count = text_count_;
     code_field_indexes_.push_back(fields_.size());
     fields_.push_back(std::move(field));
@@ -588,7 +602,7 @@ class StoryReader {
       field.hides_result = (!is_body_ && is_page_field(field.instruction)) ||
                            (get_field_name(field.instruction) == "NOTEREF" &&
                             field.instruction.find("\\f") != std::string::npos);
-      field.is_reference = get_field_name(field.instruction) == "REF";
+      field.is_reference |= is_one_of(get_field_name(field.instruction), {"REF", "TOC"});
       hiding_field_count_ += field.hides_result ? 1 : 0;
       field.earlier_text_count = text_count_;
     }
@@ -607,14 +621,14 @@ class StoryReader {
     }
     const std::string name = get_field_name(field.instruction);
     // A tracked change may have deleted the result. A cross-reference has a copy of its target's number.
-    if ((name == "QUOTE" && has_stored_result) ||
-        (name.starts_with("AUTONUM") && !fields_.empty() && fields_.back().is_reference)) {
+    if ((name == "QUOTE" && has_stored_result) || (name.starts_with("AUTONUM") && is_in_reference())) {
       return;
     }
     if (name == "LISTNUM") {
-      // That in a cross-reference is a copy of its target.
-      if (fields_.empty() || !fields_.back().is_reference) {
-        read_list_field(field.instruction);
+      // That in a cross-reference, a table of contents or the code of its entry is a copy of its target.
+      if (code_field_indexes_.empty() && !is_in_reference()) {
+        append_separate_word(context_.numbering.count_field(
+            parse_list_field(field.instruction), has_run_text_, label_.position, get_list_state()));
       }
       return;
     }
@@ -746,6 +760,7 @@ class StoryReader {
       return;
     }
     flush_superscript();
+    separate_raised_mark(text);
     if (is_struck) {
       builder_.append_struck_text(text);
     } else if (alignment == "subscript" && !is_in_subscript_) {
@@ -754,6 +769,19 @@ class StoryReader {
       builder_.append_text(text);
     }
     is_in_subscript_ = alignment == "subscript";
+  }
+
+  // Converters also raise ordinary text, so a raised number stays in its sentence, as a word of its own.
+  void separate_raised_mark(std::string_view text) {
+    constexpr int64_t kMinRiseHalfPoints = 4;
+    const int64_t position = run_properties_.vertical_position.value_or(0);
+    const int64_t rise = position - std::exchange(previous_position_, position);
+    const bool is_raised_mark = (rise >= kMinRiseHalfPoints || (follows_raised_mark_ && rise == 0)) &&
+                                position > 0 && is_note_mark(trim_white_space(text));
+    if ((is_raised_mark && rise != 0) || (follows_raised_mark_ && rise <= -kMinRiseHalfPoints)) {
+      builder_.end_word();
+    }
+    follows_raised_mark_ = is_raised_mark;
   }
 
   void start_text() {
@@ -781,12 +809,15 @@ class StoryReader {
   WordProperties paragraph_properties_;
   WordProperties run_properties_;
   ListLabel label_;
-  std::string earlier_label_;  // See WordContext::earlier_numbering.
+  std::string earlier_label_;  // See WordContext::earlier_list_state.
+  WordNumbering::State list_state_;
   bool has_paragraph_text_ = false;
   bool has_run_text_ = false;  // Unlike the former, not set by a computed number.
   bool joins_next_paragraph_ = false;
   std::string superscript_;
   bool is_in_subscript_ = false;
+  int64_t previous_position_ = 0;  // See WordProperties::vertical_position.
+  bool follows_raised_mark_ = false;
   bool is_in_added_text_ = false;
   size_t text_count_ = 0;  // Of the pieces of text so far.
   size_t textless_picture_count_ = 0;

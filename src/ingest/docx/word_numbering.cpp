@@ -171,7 +171,7 @@ std::string WordNumbering::format_citation(const List& list, const Counters& cou
   return fmt::format("{}{}{}", parent, parent.find(' ') == std::string::npos ? "." : ", ", citation);
 }
 
-ListLabel WordNumbering::count_paragraph(const WordProperties& properties) {
+ListLabel WordNumbering::count_paragraph(const WordProperties& properties, State& state) const {
   const auto entry = lists_.find(properties.list_id.value_or(0));
   if (entry == lists_.end() || entry->first < 0) {
     return {};
@@ -187,16 +187,17 @@ ListLabel WordNumbering::count_paragraph(const WordProperties& properties) {
   if (level_index >= kLevelCount) {
     return {};
   }
-  const Counters& counters = count_item({entry->first, level_index});
+  const Counters& counters = count_item({entry->first, level_index}, std::nullopt, state);
   ListLabel label{format_label(list, counters, level_index),
                   {.clause = format_citation(list, counters, level_index)},
-                  last_position_};
+                  state.last_position};
   label.style.clause_level = label.style.clause.empty() ? 0 : static_cast<int>(level_index) + 1;
   return label;
 }
 
-std::string WordNumbering::count_field(const ListField& field, bool follows_text, ListPosition& position) {
-  const ListPosition previous = position.list_id != 0 ? position : last_position_;
+std::string WordNumbering::count_field(const ListField& field, bool follows_text, ListPosition& position,
+                                       State& state) const {
+  const ListPosition previous = position.list_id != 0 ? position : state.last_position;
   const auto named = list_ids_.find(field.list_name);
   const int list_id = named != list_ids_.end() ? named->second
                       : previous.list_id != 0  ? previous.list_id
@@ -209,27 +210,31 @@ std::string WordNumbering::count_field(const ListField& field, bool follows_text
   }
   position = {list_id, static_cast<size_t>(std::clamp<int>(field.level.value_or(level), 1, kLevelCount) - 1),
               follows_text};
-  List& list = lists_.at(list_id);
-  if (field.start) {
-    list.start_overrides[position.level_index] = std::clamp(*field.start, 0, kMaxStartNumber);
-  }
-  return format_label(list, count_item(position), position.level_index);
+  const std::optional<int> start_number =
+      field.start ? std::optional(std::clamp(*field.start, 0, kMaxStartNumber)) : std::nullopt;
+  return format_label(lists_.at(list_id), count_item(position, start_number, state), position.level_index);
 }
 
-const WordNumbering::Counters& WordNumbering::count_item(const ListPosition& position) {
-  last_position_ = position;
+const WordNumbering::Counters& WordNumbering::count_item(const ListPosition& position,
+                                                         std::optional<int> start_number,
+                                                         State& state) const {
+  state.last_position = position;
   const size_t level_index = position.level_index;
-  List& list = lists_.at(position.list_id);
-  Counters& counters = counters_[list.definition_id];
+  const List& list = lists_.at(position.list_id);
+  Counters& counters = state.counters[list.definition_id];
   for (size_t index = 0; index < kLevelCount; ++index) {
     std::optional<int>& counter = counters[index];
     const Level& level = list.levels[index];
     if (index > level_index) {
       counter = level_index < level.restarting_level_count ? std::nullopt : counter;
     } else if (index == level_index || !counter) {
-      counter = std::exchange(list.start_overrides[index], std::nullopt)
-                    .value_or(counter ? *counter + 1 : level.start);
+      const bool is_overridden =
+          list.start_overrides[index] && state.used_levels.emplace(position.list_id, index).second;
+      counter = is_overridden ? *list.start_overrides[index] : counter ? *counter + 1 : level.start;
     }
+  }
+  if (start_number) {
+    counters[level_index] = start_number;
   }
   return counters;
 }

@@ -3,11 +3,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <optional>
 #include <pugixml.hpp>
 #include <string>
+#include <utility>
 
 #include "ingest/docx/word_fields.h"
 #include "ingest/docx/word_styles.h"
@@ -31,21 +33,31 @@ struct ListLabel {
 
 // The elements must outlive this object.
 class WordNumbering {
+ private:
+  static constexpr size_t kLevelCount = 9;
+  using Counters = std::array<std::optional<int>, kLevelCount>;
+
  public:
+  // The progress of the lists in one story, such as the body or a comment.
+  struct State {
+    ListPosition last_position;
+    absl::flat_hash_map<int, Counters> counters;              // By definition.
+    absl::flat_hash_set<std::pair<int, size_t>> used_levels;  // The ID of a list and the index of its level.
+  };
+
   // numbering is the root of that part, or null.
   WordNumbering(pugi::xml_node numbering, const WordStyles& styles);
 
   // Counts the paragraph in its list, and returns its label, which is empty if it is in none. Call it for
-  // each paragraph, in order.
-  ListLabel count_paragraph(const WordProperties& properties);
+  // each paragraph of a story, in order.
+  ListLabel count_paragraph(const WordProperties& properties, State& state) const;
 
   // Counts a LISTNUM field in its list, and returns its number (17.16.5.33). position is that of its
   // paragraph's label, and becomes the field's. follows_text says whether the paragraph has text before it.
-  std::string count_field(const ListField& field, bool follows_text, ListPosition& position);
+  std::string count_field(const ListField& field, bool follows_text, ListPosition& position,
+                          State& state) const;
 
  private:
-  static constexpr size_t kLevelCount = 9;
-
   struct Level {
     std::string_view format;
     std::string_view pattern;  // "%1" stands for the number of the first level.
@@ -59,21 +71,20 @@ class WordNumbering {
   struct List {
     int definition_id = 0;
     Levels levels;
-    std::array<std::optional<int>, kLevelCount> start_overrides;  // Each is cleared by its first use.
+    std::array<std::optional<int>, kLevelCount> start_overrides;  // Each applies once in a story.
   };
-  using Counters = std::array<std::optional<int>, kLevelCount>;
 
   static void read_level(pugi::xml_node element, Levels& levels);
   static std::string format_label(const List& list, const Counters& counters, size_t level_index);
   static std::string format_citation(const List& list, const Counters& counters, size_t level_index);
 
   void add_predefined_lists();
-  const Counters& count_item(const ListPosition& position);
+  // start_number replaces the next number of the item's level.
+  const Counters& count_item(const ListPosition& position, std::optional<int> start_number,
+                             State& state) const;
 
   absl::flat_hash_map<int, List> lists_;
   absl::flat_hash_map<std::string_view, int> list_ids_;  // By the name of their definition.
-  ListPosition last_position_;
-  absl::flat_hash_map<int, Counters> counters_;  // By definition.
 };
 
 }  // namespace driftless

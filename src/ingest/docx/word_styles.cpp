@@ -31,6 +31,7 @@ void read_run_properties(pugi::xml_node element, WordProperties& properties) {
       !properties.vertical_alignment && !value.empty()) {
     properties.vertical_alignment = value;
   }
+  read_integer(element.child("position"), properties.vertical_position);
   const pugi::xml_node strike = element.child("strike");
   const pugi::xml_node double_strike = element.child("dstrike");
   if (!properties.is_struck && (!strike.empty() || !double_strike.empty())) {
@@ -53,6 +54,7 @@ void inherit_properties(const WordProperties& base, WordProperties& properties) 
   inherit(&WordProperties::is_hidden);
   inherit(&WordProperties::is_struck);
   inherit(&WordProperties::vertical_alignment);
+  inherit(&WordProperties::vertical_position);
   inherit(&WordProperties::has_symbol_font);
   inherit(&WordProperties::is_contents_entry);
 }

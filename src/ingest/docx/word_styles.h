@@ -18,6 +18,7 @@ struct WordProperties {
   std::optional<bool> is_hidden;
   std::optional<bool> is_struck;
   std::optional<std::string_view> vertical_alignment;  // Such as "superscript".
+  std::optional<int> vertical_position;                // In half points above the baseline.
   std::optional<bool> has_symbol_font;
   bool is_contents_entry = false;
 };

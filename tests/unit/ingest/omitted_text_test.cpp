@@ -32,6 +32,23 @@ TEST(OmittedTextTest, has_struck_text_and_symbols_before_the_header) {
   EXPECT_EQ(document.added_text, "oldα•");
 }
 
+TEST(OmittedTextTest, has_the_label_that_a_text_box_has_advanced) {
+  WordParts parts;
+  const std::string item = R"(<p><pPr><numPr><numId val="1"/></numPr></pPr><r><t>Rent</t></r></p>)";
+  parts.document = parse_word_part("<document><body><p><r><pict><txbxContent>" + item +
+                                       "</txbxContent></pict></r></p>" + item + "</body></document>",
+                                   parts)
+                       .value();
+  parts.numbering =
+      parse_word_part(R"(<numbering><abstractNum><lvl><start val="1"/><lvlText val="%1."/></lvl>)"
+                      R"(</abstractNum><num numId="1"/></numbering>)",
+                      parts)
+          .value();
+  const StructuredText document = read_word_document(parts).value().document;
+  EXPECT_EQ(document.omitted_text, "2.");
+  EXPECT_EQ(document.added_text, "1.");
+}
+
 TEST(OmittedTextTest, has_struck_html_but_no_repeated_header_field) {
   const FileContents contents =
       convert_document_bytes("a.eml", "Subject: A\nSubject: B\nContent-Type: text/html\n\n<s>old</s> new")
