@@ -99,7 +99,8 @@ class ContentReader {
       const std::string name =
           attachment_name.empty() ? attachment.name : attachment_name + "/" + attachment.name;
       if (const std::optional<FileType> attachment_type = find_file_type(attachment.name)) {
-        contents_.attachment_hashes[name] = compute_sha256(attachment.bytes);
+        contents_.attachment_hashes[name] =
+            compute_sha256(attachment.original_bytes ? *attachment.original_bytes : attachment.bytes);
         if (converts_attachments_ || attachment_type == FileType::kEmail) {
           add_documents(*attachment_type, attachment.bytes, name, depth + 1);
         }

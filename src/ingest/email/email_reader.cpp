@@ -13,6 +13,7 @@
 #include "common/limits.h"
 #include "common/text.h"
 #include "ingest/email/alternative_bodies.h"
+#include "ingest/email/attached_message.h"
 #include "ingest/email/charsets.h"
 #include "ingest/email/html_text.h"
 #include "ingest/file_limits.h"
@@ -132,7 +133,8 @@ bool is_page_resource(GMimeObject* object) {
 
 class MessageReader {
  public:
-  explicit MessageReader(MimeFormat format) : is_web_archive_(format == MimeFormat::kWebArchive) {}
+  MessageReader(std::string_view file_bytes, MimeFormat format)
+      : file_bytes_(file_bytes), is_web_archive_(format == MimeFormat::kWebArchive) {}
 
   Result<Email> read_message(GMimeMessage* message) && {
     if (!is_web_archive_) {
@@ -194,13 +196,27 @@ class MessageReader {
       return read_multipart(GMIME_MULTIPART(object), depth, is_preferred);
     }
     if (GMIME_IS_MESSAGE_PART(object)) {
-      GMimeMessage* message = g_mime_message_part_get_message(GMIME_MESSAGE_PART(object));
-      return add_attachment(object, capture_bytes([&](GMimeStream* stream) {
-                              return message != nullptr && g_mime_object_write_to_stream(
-                                                               GMIME_OBJECT(message), nullptr, stream) >= 0;
-                            }));
+      return add_attached_message(object);
     }
     return GMIME_IS_PART(object) ? read_part(GMIME_PART(object), is_preferred) : Status();
+  }
+
+  Status add_attached_message(GMimeObject* part) {
+    GMimeObject* message = GMIME_OBJECT(g_mime_message_part_get_message(GMIME_MESSAGE_PART(part)));
+    if (message == nullptr) {
+      return add_attachment(part, "");
+    }
+    std::string serialized_bytes = capture_bytes(
+        [&](GMimeStream* stream) { return g_mime_object_write_to_stream(message, nullptr, stream) >= 0; });
+    GMimeHeader* header = g_mime_header_list_get_header_at(g_mime_object_get_header_list(message), 0);
+    const int64_t offset = header == nullptr ? 0 : std::max<int64_t>(g_mime_header_get_offset(header), 0);
+    std::string bytes(
+        find_attached_message(file_bytes_, offset, boundary_, serialized_bytes).value_or(serialized_bytes));
+    // A bounce may quote only header fields, which count as truncated without the blank line that GMime adds.
+    const bool has_body =
+        bytes.find("\n\n") != std::string::npos || bytes.find("\n\r\n") != std::string::npos;
+    return has_body ? add_attachment(part, std::move(bytes))
+                    : add_attachment(part, std::move(serialized_bytes), std::move(bytes));
   }
 
   Status read_multipart(GMimeMultipart* multipart, size_t depth, bool is_preferred) {
@@ -221,6 +237,7 @@ class MessageReader {
     const size_t related_count = has_type(GMIME_OBJECT(multipart), "multipart", "related") ? 1 : 0;
     related_depth_ += related_count;
     for (GMimeObject* child : children) {
+      boundary_ = view_text(g_mime_object_get_content_type_parameter(GMIME_OBJECT(multipart), "boundary"));
       DRIFTLESS_RETURN_IF_ERROR(read_object(
           child, depth + 1, is_preferred && (!has_alternatives || text_count_ == earlier_text_count)));
     }
@@ -247,7 +264,10 @@ class MessageReader {
     Result<std::string> content = decode_content(part);
     if (!is_body) {
       // The reader of its type refuses a text that is not in its charset.
-      return add_attachment(object, content ? std::move(*content) : undo_transfer_encoding(part));
+      std::string original_bytes = undo_transfer_encoding(part);
+      return content && *content != original_bytes
+                 ? add_attachment(object, std::move(*content), std::move(original_bytes))
+                 : add_attachment(object, std::move(original_bytes));
     }
     DRIFTLESS_RETURN_IF_ERROR(content);
     if (const size_t offset = content->find("-----BEGIN PGP MESSAGE-----"); offset != std::string::npos) {
@@ -342,7 +362,8 @@ class MessageReader {
     return add_attachment(GMIME_OBJECT(part.get()), std::string(epilogue));
   }
 
-  Status add_attachment(GMimeObject* object, std::string bytes) {
+  Status add_attachment(GMimeObject* object, std::string bytes,
+                        std::optional<std::string> original_bytes = std::nullopt) {
     if (attachments_.size() == kMaxAttachmentCount) {
       return make_error(ErrorCode::kTooLarge, "the e-mail has more attachments than the limit of {}",
                         kMaxAttachmentCount);
@@ -365,11 +386,13 @@ class MessageReader {
     for (size_t copy_number = 2; !names_.insert(name).second; ++copy_number) {
       name = fmt::format("{} ({}){}", stem, copy_number, extension);
     }
-    attachments_.push_back({std::move(name), std::move(bytes)});
+    attachments_.push_back({std::move(name), std::move(bytes), std::move(original_bytes)});
     return {};
   }
 
+  const std::string_view file_bytes_;
   const bool is_web_archive_;
+  std::string_view boundary_;  // Of the multipart that is being read.
   TextBuilder builder_;
   std::vector<std::string> alternative_texts_;
   ListLabels list_labels_;
@@ -452,7 +475,7 @@ Result<Email> read_email(std::string_view file_bytes, MimeFormat format) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the file is damaged: the e-mail is truncated, or lacks the boundary of a part");
   }
-  return MessageReader(format).read_message(message.get());
+  return MessageReader(file_bytes, format).read_message(message.get());
 }
 
 }  // namespace driftless

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,6 +17,7 @@ struct EmailAttachment {
   // it is "attachment-N" with the extension of its media type.
   std::string name;
   std::string bytes;  // Decoded. A text attachment is converted from its charset to UTF-8, if it can be.
+  std::optional<std::string> original_bytes;  // Those that it has as a file, if they differ.
 };
 
 struct Email {

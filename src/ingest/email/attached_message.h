@@ -1,0 +1,17 @@
+// Finds the bytes of an attached e-mail in its file. GMime can only write them anew, which changes their
+// digest.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+namespace driftless {
+
+// header_offset is that of a header field of the attached e-mail in file_bytes. boundary is that of the
+// multipart which encloses it, or empty. serialized_bytes are what GMime writes for it. Returns nothing if no
+// blank line precedes it, or the multipart does not end.
+std::optional<std::string_view> find_attached_message(std::string_view file_bytes, size_t header_offset,
+                                                      std::string_view boundary,
+                                                      std::string_view serialized_bytes);
+
+}  // namespace driftless
