@@ -136,7 +136,8 @@ class MetafileReader {
     for (; object_count != 0; --object_count) {
       const uint64_t unit_count = read_integer_at<uint32_t>(record, offset + 8);
       // Objects that share their characters could otherwise take quadratic time.
-      if (offset >= record.size() || (total_unit_count += unit_count) > record.size()) {
+      total_unit_count += unit_count;
+      if (offset >= record.size() || total_unit_count > record.size()) {
         has_unreadable_text_ = true;
         return;
       }
