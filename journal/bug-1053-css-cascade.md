@@ -24,4 +24,4 @@ None of 341 e-mails and 80 HTML templates changed. Selectors with attributes, ps
 
 `test_element_that_css_shows_as_a_block_joins_no_words`.
 
-An independent tester (a model) showed that `media="screen, print"` was ignored. Any list that names the screen without a condition now applies. `@media`, selectors in capitals and an implied `tbody` remain, in the row of bug 1054.
+An independent tester (a model) showed that `media="screen, print"` was ignored. Any list that names the screen without a condition now applies. [Bug 1054](bug-1054-alternative-bodies.md) has the later rules.

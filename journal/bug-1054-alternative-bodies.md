@@ -19,10 +19,22 @@ Removing URLs and labels from both sides would drop a paragraph that shows anoth
 
 ## Cost
 
-One of 341 e-mails changed, from 13,140 to 8,333 characters, and lost no distinct word. A phrase misses the words on both sides of a URL in the plain body, as in 0.3.0.
+One of 341 e-mails changed, from 13,140 to 8,333 characters, and lost no distinct word.
 
 ## Tests
 
 `test_html_alternative_is_stored_only_if_its_content_differs`.
 
-Still open: the stored plain body keeps a URL within its sentence, so a phrase across it is missed, as under 0.3.0. A second reading without the URLs was not tried.
+## Links within a sentence
+
+The plain body keeps a link's URL, so a phrase across it was missed. Such a link is now recorded like a margin of plain text, which a phrase may skip. That changes no character and no format.
+A second reading without the URL was rejected, because it would count the sentence twice again. Moving the URL into a note would break the phrases that include it.
+Five of 244 public e-mails and templates got such ranges. The test is `test_phrase_matches_once_with_or_without_a_link`.
+
+## Blocks
+
+`@media` rules now apply if they match a screen of 1,280 pixels, the name of an element ignores case, and a table has its implied `tbody` and `tr`. None of the 244 files changed.
+The test is `test_html_has_the_words_that_a_browser_shows`.
+
+Still open: selectors with attributes, pseudo-classes or siblings, and a style sheet after its elements. They need the whole tree, and the reader has only a stream of tags. That was not tried.
+The expected failure is `test_block_of_a_sibling_selector_joins_no_words`.

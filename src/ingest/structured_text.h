@@ -44,7 +44,7 @@ struct StructuredText {
   std::vector<TableRow> table_rows;  // They do not overlap.
   std::vector<Note> notes;
   std::vector<Note> margins;                // The distinct headers and footers.
-  std::vector<MarginRange> inline_margins;  // The headers and footers that are a part of text.
+  std::vector<MarginRange> inline_margins;  // The headers, footers and links in text that a phrase may skip.
   // What the file does not show, and the reader of release 0.3.0 stored, such as a disabled header.
   std::string omitted_text;
   // What the members above have, and that reader did not store, such as a drop-down's value. If either list

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "common/text.h"
-#include "ingest/splitting/punctuation.h"
+#include "ingest/email/link_annotations.h"
 
 namespace driftless {
 namespace {
@@ -42,41 +42,6 @@ std::vector<uint64_t> hash_words(std::string_view text) {
     hashes.back() = extend_hash(hashes.back(), utf8proc_tolower(code_point));
   }
   return hashes;
-}
-
-bool starts_with_url(std::string_view text) {
-  return starts_with_any(text, {"http://", "https://", "ftp://", "file:", "mailto:", "tel:", "sms:", "cid:"});
-}
-
-// Returns the size of what a mail program writes for a link or an image at the start of text, or else 0:
-// "<https://example.com>", "( mailto:a@example.com )", "[image: Logo]" or "[1]".
-size_t measure_link_annotation(std::string_view text) {
-  constexpr size_t kMaxAnnotationBytes = 2048;
-  const size_t bracket_index = std::string_view("<([").find(text.front());
-  if (bracket_index == std::string_view::npos) {
-    return 0;
-  }
-  std::string_view content = text.substr(1);
-  consume_any_of(content, " \n");
-  const bool has_prefix = starts_with_url(content) || starts_with_any(content, {"www.", "image:"});
-  const bool is_reference =
-      text.front() == '[' && !consume_digits(content, 3).empty() && content.starts_with(']');
-  const size_t end = has_prefix || is_reference
-                         ? text.substr(0, kMaxAnnotationBytes).find(">)]"[bracket_index])
-                         : std::string_view::npos;
-  return end == std::string_view::npos ? 0 : end + 1;
-}
-
-std::string remove_links(std::string_view text, bool removes_bare_urls) {
-  std::string result;
-  while (!text.empty()) {
-    const size_t size = removes_bare_urls && starts_with_url(text)
-                            ? std::min(text.find_first_of(" \t\n"), text.size())
-                            : measure_link_annotation(text);
-    result += size == 0 ? text.front() : ' ';
-    text.remove_prefix(std::max<size_t>(size, 1));
-  }
-  return result;
 }
 
 class WordSequenceSet {

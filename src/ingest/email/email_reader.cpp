@@ -16,6 +16,7 @@
 #include "ingest/email/attached_message.h"
 #include "ingest/email/charsets.h"
 #include "ingest/email/html_text.h"
+#include "ingest/email/link_annotations.h"
 #include "ingest/file_limits.h"
 #include "ingest/splitting/punctuation.h"
 #include "ingest/text_builder.h"
@@ -151,6 +152,7 @@ class MessageReader {
     }
     Result<StructuredText> document = std::move(builder_).finish_text();
     DRIFTLESS_RETURN_IF_ERROR(document);
+    document->inline_margins = find_skippable_links(document->text, alternative_texts_);
     return Email{{std::move(*document), std::move(warnings_)}, std::move(attachments_)};
   }
 

@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
 #include <libxml/HTMLparser.h>
 #include <libxml/parserInternals.h>
 
@@ -15,7 +14,9 @@
 #include "common/text.h"
 #include "ingest/code_points.h"
 #include "ingest/docx/number_format.h"
-#include "ingest/email/block_selectors.h"
+#include "ingest/email/css_cascade.h"
+#include "ingest/email/html_entities.h"
+#include "ingest/email/media_queries.h"
 #include "ingest/file_limits.h"
 #include "ingest/splitting/punctuation.h"
 
@@ -75,21 +76,6 @@ size_t find_comment(std::string_view html) {
   return std::string_view::npos;
 }
 
-// Word also writes "text-line-through:none" and "text-line-through:double".
-bool has_line_through(std::string_view css) {
-  const std::string declarations = absl::AsciiStrToLower(std::string(css));
-  for (const absl::string_view declaration : absl::StrSplit(declarations, ';')) {
-    const std::pair<std::string, std::string> parts = absl::StrSplit(declaration, absl::MaxSplits(':', 1));
-    const std::string_view name = trim_white_space(parts.first);
-    if (name == "text-line-through"
-            ? !absl::StrContains(parts.second, "none")
-            : name.starts_with("text-decoration") && absl::StrContains(parts.second, "line-through")) {
-      return true;
-    }
-  }
-  return false;
-}
-
 // Removes what browsers take for a comment and libxml2 does not, such as "<![endif]>" and "<!-->".
 std::string remove_irregular_comments(std::string_view html, TextBuilder& builder) {
   std::string result;
@@ -119,9 +105,12 @@ struct HtmlStyle {
   size_t list_index = 0;  // In styles, of the innermost list.
   std::string_view list_format = "none";
   int next_number = 1;
-  BlockSelectors::MatchStates match_states;
+  bool has_sup_element = false;  // Release 0.3.0 knew no other superscript.
+  CssCascade::MatchStates match_states;
   bool is_for_screen = true;  // Of a style sheet.
-  bool is_css_block = false;  // Not inherited.
+  // These are not inherited.
+  CssStyle css;
+  std::string name;
 };
 
 // The parser reports the end of every element whose start it has reported.
@@ -135,20 +124,23 @@ struct HtmlHandler {
     HtmlStyle& style = styles.emplace_back(HtmlStyle(styles.back()));
     const std::string_view css = find_attribute(attributes, "style");
     style.is_invisible |= is_any_of(name, {"style", "script", "title"});
-    style.is_struck |= is_any_of(name, {"s", "strike", "del"}) || has_line_through(css);
-    style.is_superscript |= name == "sup";
-    style.is_subscript |= name == "sub";
-    style.is_css_block = block_selectors.match_element(
+    match_implied_elements(name, style);
+    const bool is_flex_item = style.css.has_block_children;
+    style.name = name;
+    style.css = cascade.match_element(
         {name, find_attribute(attributes, "id"), find_attribute(attributes, "class"), css},
         style.match_states);
+    style.css.is_block |= is_flex_item;
+    const bool is_inline = !style.css.is_block && !is_block(name) &&
+                           !is_any_of(name, {"html", "thead", "tbody", "tfoot", "tr", "td", "th"});
+    style.is_struck |= is_any_of(name, {"s", "strike", "del"}) || style.css.is_struck;
+    style.has_sup_element |= name == "sup";
+    style.is_superscript |= name == "sup" || (is_inline && style.css.is_superscript);
+    style.is_subscript |= name == "sub" || (is_inline && style.css.is_subscript);
     if (name == "style") {
-      const std::string media = absl::AsciiStrToLower(std::string(find_attribute(attributes, "media")));
-      style.is_for_screen =
-          is_any_of(trim_white_space(media), {"", "all"}) ||
-          (media.find("screen") != std::string::npos && media.find('(') == std::string::npos &&
-           !trim_white_space(media).starts_with("not "));
+      style.is_for_screen = matches_desktop_screen(find_attribute(attributes, "media"));
     }
-    if (style.is_css_block) {
+    if (style.css.is_block) {
       builder.end_word();
     }
     if (name == "br") {
@@ -171,6 +163,18 @@ struct HtmlHandler {
       if (labels != nullptr) {
         labels->insert(label);
       }
+    }
+  }
+
+  // Browsers insert the <tbody> and <tr> that a table omits, and libxml2 does not. style is still the
+  // parent's.
+  void match_implied_elements(std::string_view name, HtmlStyle& style) const {
+    const bool is_cell = name == "td" || name == "th";
+    if (style.name == "table" && (is_cell || name == "tr")) {
+      cascade.match_element({.name = "tbody"}, style.match_states);
+    }
+    if (is_cell && is_any_of(style.name, {"table", "thead", "tbody", "tfoot"})) {
+      cascade.match_element({.name = "tr"}, style.match_states);
     }
   }
 
@@ -198,10 +202,10 @@ struct HtmlHandler {
 
   void end_element(std::string_view name) {
     if (name == "style" && styles.back().is_for_screen) {
-      block_selectors.add_style_sheet(absl::StrReplaceAll(text, {{"<!--", ""}, {"-->", ""}}));
+      cascade.add_style_sheet(absl::StrReplaceAll(text, {{"<!--", ""}, {"-->", ""}}));
     }
     flush_text();
-    if (styles.back().is_css_block) {
+    if (styles.back().css.is_block) {
       builder.end_word();
     }
     styles.resize(std::max<size_t>(styles.size() - 1, 1));
@@ -219,7 +223,18 @@ struct HtmlHandler {
   }
 
   // The parser reports each character reference by itself. Those from 128 to 159 mean Windows-1252.
+  // For a name that HTML 4 lacks, it reports "&", then the name, and then the text from the semicolon on.
   void add_characters(std::string_view characters) {
+    if (!entity_text.empty() && characters.starts_with(';')) {
+      const size_t offset = text.rfind('&');
+      if (!styles.back().is_invisible && !styles.back().is_struck) {
+        builder.add_omitted_text(text.substr(offset) + ";");
+        builder.record_added_text(entity_text);
+      }
+      text.replace(offset, std::string::npos, entity_text);
+      characters.remove_prefix(1);
+    }
+    entity_text = std::exchange(follows_ampersand, characters == "&") ? decode_html5_entity(characters) : "";
     std::string_view rest = characters;
     const int32_t code_point = rest.empty() ? 0 : consume_code_point(rest);
     text += rest.empty() && code_point >= 0x80 ? encode_code_point(decode_windows_1252(code_point))
@@ -238,7 +253,9 @@ struct HtmlHandler {
         builder.add_omitted_text(text);
         builder.record_added_text(text);
       } else if (style.is_superscript) {
+        const size_t added_bytes = builder.get_added_text().size();
         builder.append_superscript(text);
+        builder.add_omitted_text(style.has_sup_element ? "" : builder.get_added_text().substr(added_bytes));
       } else if (style.is_subscript) {
         builder.append_subscript(text);
       } else {
@@ -246,6 +263,8 @@ struct HtmlHandler {
       }
     }
     text.clear();
+    entity_text.clear();
+    follows_ampersand = false;
   }
 
   TextBuilder& builder;
@@ -254,7 +273,9 @@ struct HtmlHandler {
   std::vector<HtmlStyle> styles{HtmlStyle()};  // Of the document and the open elements.
   std::string text;                            // Since the last tag.
   std::string label;                           // Of a list item, until its text starts.
-  BlockSelectors block_selectors;
+  std::string entity_text;                     // If text ends with an entity that still lacks its semicolon.
+  bool follows_ampersand = false;
+  CssCascade cascade;
   size_t row_depth = 0;
   bool is_too_deep = false;
 };

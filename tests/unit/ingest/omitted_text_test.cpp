@@ -57,6 +57,16 @@ TEST(OmittedTextTest, has_struck_html_but_no_repeated_header_field) {
   EXPECT_EQ(contents.documents.at(0).added_text, "Subject: Bold");
 }
 
+TEST(OmittedTextTest, has_html5_entities_and_the_marks_that_css_raises) {
+  const FileContents contents =
+      convert_document_bytes("a.eml",
+                             "Subject: A\nContent-Type: text/html\n\n<p>&dollar;5 rent<sup>1</sup> "
+                             "and tax<i style='vertical-align:super'>2</i>")
+          .value();
+  EXPECT_EQ(contents.documents.at(0).omitted_text, "&dollar;2");
+  EXPECT_EQ(contents.documents.at(0).added_text, "$12");
+}
+
 TEST(OmittedTextTest, has_the_markers_of_outlook) {
   const FileContents contents =
       convert_document_bytes("a.eml",
