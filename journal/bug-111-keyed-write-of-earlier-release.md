@@ -39,3 +39,5 @@ A new cluster pays nothing. A migrated one pays on each keyed write, since nothi
 ## Tests
 
 `test_retry_of_a_keyed_write_of_the_release_revives_no_passage` in `tests/compatibility/test_migration.py`.
+
+`test_retry_of_a_keyed_write_revives_no_passage_after_an_outage` pauses the nodes during the read of the record, and is expected to fail.

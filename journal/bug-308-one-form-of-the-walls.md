@@ -26,3 +26,5 @@ busy cores. The searches' medians were 5.7, 6.3 and 4.5 ms (before: 6.0, 6.8 and
 **What remains.** A node of 0.3.0 applies its latest walls, and nothing tells the gateway so. A wall that is created and deleted within one read is not noticed.
 
 **Tests.** `tests/security/test_overlapping_wall_changes.py`, and `WallStateTest` in `tests/unit/access/wall_load_test.cpp`.
+
+`test_list_applies_one_form_of_a_wall_on_nodes_of_the_previous_release` deletes a wall between the reads of two nodes of 0.3.0, and is expected to fail. It passes with this build's nodes at cluster version 1.

@@ -23,3 +23,5 @@ A token that carries none of a person's other names cannot be linked to them, so
 **Cost.** Up to four more principals in a user's requests to the nodes. A user whose alias equals another person's denied subject is denied too.
 
 **Tests.** `test_legacy_key_sees_no_passage_that_now_counts_as_an_attachment`, and `test_deny_knows_the_other_names_of_a_user_and_allow_only_does_not`.
+
+`test_wall_denies_another_name_of_a_user_on_nodes_of_the_previous_release` needs the binary of 0.3.0, and is expected to fail. It passes with this build's nodes at cluster version 1.

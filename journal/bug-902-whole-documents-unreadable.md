@@ -30,3 +30,5 @@ If any document is listed, each shard reads its records once more before its swe
 
 `EntriesTest.document_that_a_change_by_filter_has_listed_is_incomplete_only_if_it_is_mixed`.
 `tests/compatibility/test_repeated_update.py` upgrades such a cluster of 0.2.0, of whose 400 documents 131 were unreadable without the fix.
+
+`test_documents_are_readable_after_a_migration_by_the_previous_release` has the binary of 0.3.0 migrate that cluster first. It is expected to fail, with the same number of unreadable documents.

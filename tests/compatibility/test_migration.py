@@ -2,8 +2,10 @@
 
 import json
 import random
+import re
 import shutil
 import tarfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -132,6 +134,34 @@ def test_retry_of_a_keyed_write_of_the_release_revives_no_passage(release, stopp
     assert "release 0.2.0" in admin.send_bulk(KEYED_LINES, {"Idempotency-Key": "first"}).expect_error(409)
     assert not any(admin.get_passage(line["id"]) for line in KEYED_LINES)
     assert admin.send_bulk(KEYED_LINES, {"Idempotency-Key": "second"}).expect_json()["errors"] == []
+
+
+@pytest.fixture
+def admin_after_retry_during_outage(release, stopped_cluster):
+    """Deletes KEYED_LINES, and repeats their request while the nodes pause for longer than a record's read."""
+    cluster = stopped_cluster
+    cluster.start_all()
+    admin = connect(cluster, release.secrets["admin"])
+    cluster.run_command("cluster", "finalize-upgrade", "--api-key", release.secrets["admin"])
+    admin.load_passages([{"id": line["id"], "delete": True} for line in KEYED_LINES])
+    node_names = cluster.list_names("node")
+    cluster.pause_processes(*node_names)
+    with ThreadPoolExecutor() as executor:
+        retry = executor.submit(admin.send_bulk, KEYED_LINES, {"Idempotency-Key": "first"})
+        wait_until(lambda: retry.done() or has_failed_shard(cluster, release), "the read of a record fails")
+        cluster.resume_processes(*node_names)
+    wait_until(lambda: admin.send_request("POST", "/v1/count", {}).status == 200, "all shards answer")
+    return admin
+
+
+def has_failed_shard(cluster, release):
+    metrics = connect(cluster, release.secrets["admin"]).send_request("GET", "/metrics").body
+    return re.search(rb"^driftless_gateway_unwritable_shards [1-9]", metrics, re.MULTILINE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 111: a write waits 3 s for an old record")
+def test_retry_of_a_keyed_write_revives_no_passage_after_an_outage(admin_after_retry_during_outage):
+    assert not any(admin_after_retry_during_outage.get_passage(line["id"]) for line in KEYED_LINES)
 
 
 def test_restarted_processes_migrate_and_refuse_writes_until_the_end(

@@ -1,48 +1,16 @@
 """Histories and races that leave a passage outside its wall."""
 
-import contextlib
 import itertools
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.client import encode_json_lines
 from support.keys import connect, create_admin_key
 from support.oracle import compute_shard
-from support.proxy import TcpProxy
-from support.recovery import set_argument
+from support.proxy import delay_requests, start_proxy
 from support.releases import start_previous_cluster
 from support.waiting import wait_until
 from support.walls import create_key, put_wall
-
-
-@contextlib.contextmanager
-def start_proxy(cluster, target_name, name, flag):
-    """Yield a proxy of the process target_name, after a restart of name with the proxy's address as flag."""
-    with TcpProxy(cluster.get_process(target_name)["address"]) as proxy:
-        cluster.kill_processes(name)
-        set_argument(cluster, name, flag, proxy.address)
-        cluster.start_processes(name)
-        cluster.wait_until_verified()
-        cluster.wait_for_full_answers()
-        yield proxy
-
-
-@contextlib.contextmanager
-def delay_requests(proxy, predicate):
-    """Block each connection whose bytes satisfy predicate, until the exit. Yield an event that the first one sets."""
-    is_delayed, is_released = threading.Event(), threading.Event()
-
-    def delay_request(data):
-        if predicate(data):
-            is_delayed.set()
-            is_released.wait()
-
-    proxy.on_request = delay_request
-    try:
-        yield is_delayed
-    finally:
-        is_released.set()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 311: a backup has no record of deletes")

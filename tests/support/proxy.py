@@ -9,6 +9,8 @@ import subprocess
 import threading
 import time
 
+from .recovery import set_argument
+
 
 class ForwardingHandler(socketserver.BaseRequestHandler):
     @functools.cached_property
@@ -34,6 +36,8 @@ class ForwardingHandler(socketserver.BaseRequestHandler):
                     return
                 if source is self.request:
                     self.server.on_request(data)
+                else:
+                    self.server.on_response(data)
                 if source is upstream and loss_epoch != self.server.loss_epoch:
                     return
                 if silence_epoch == self.server.silence_epoch:
@@ -58,6 +62,7 @@ class TcpProxy(socketserver.ThreadingTCPServer):
         self.exempt_pids = []  # The processes to which is_disconnected does not apply.
         self.response_bytes_per_s = None  # Limits the responses on each connection.
         self.on_request = lambda data: None  # Runs before a client's bytes are forwarded. It may block.
+        self.on_response = lambda data: None  # The same for the target's bytes.
         self.resume()
 
     def __enter__(self):
@@ -82,3 +87,32 @@ class TcpProxy(socketserver.ThreadingTCPServer):
 
     def resume(self):
         self.is_forwarding.set()
+
+
+@contextlib.contextmanager
+def start_proxy(cluster, target_name, name, flag):
+    """Yield a proxy of the process target_name, after a restart of name with the proxy's address as flag."""
+    with TcpProxy(cluster.get_process(target_name)["address"]) as proxy:
+        cluster.kill_processes(name)
+        set_argument(cluster, name, flag, proxy.address)
+        cluster.start_processes(name)
+        cluster.wait_until_verified()
+        cluster.wait_for_full_answers()
+        yield proxy
+
+
+@contextlib.contextmanager
+def delay_requests(proxy, predicate):
+    """Block each connection whose bytes satisfy predicate, until the exit. Yield an event that the first one sets."""
+    is_delayed, is_released = threading.Event(), threading.Event()
+
+    def delay_request(data):
+        if predicate(data):
+            is_delayed.set()
+            is_released.wait()
+
+    proxy.on_request = delay_request
+    try:
+        yield is_delayed
+    finally:
+        is_released.set()

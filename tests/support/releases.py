@@ -7,11 +7,17 @@ import os
 import signal
 from pathlib import Path
 
+import pytest
+
 from support import binary
 from support.binary import BINARY
 
 PREVIOUS_BINARY = Path(
     os.environ.get("DRIFTLESS_PREVIOUS_BINARY", BINARY.parent / "tests/rolling_upgrade/driftless_previous")
+)
+
+requires_released_binary = pytest.mark.skipif(
+    "DRIFTLESS_PREVIOUS_BINARY" not in os.environ, reason="DRIFTLESS_PREVIOUS_BINARY must name release 0.3.0"
 )
 
 
