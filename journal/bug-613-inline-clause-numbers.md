@@ -38,4 +38,5 @@ An independent tester (a model) found two.
 
 If a write changes only a successor and the passage still has a highlight, its highlights may follow the later version.
 
-`test_hit_keeps_its_highlight_during_amendments` covers the first. The second was measured with the tester's script, and has no test.
+`test_hit_keeps_its_highlight_during_amendments` covers the first. The speed of the second was measured with the tester's script.
+`tests/search/test_highlight_timeout.py` delays the read of a successor for 4 s. With a deadline of 5 s for those reads, it got a 200 instead of the 429.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cli/test_cluster_summaries.py`.
+**Tests.** `tests/cli/test_cluster_summaries.py`, whose two tests fail with the binary of 0.3.0.

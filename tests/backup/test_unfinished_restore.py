@@ -91,6 +91,7 @@ def test_cluster_serves_nothing_until_the_restore_is_resumed(backups, start_clus
     target.run_command("restore", backups.open, "--merge")
     target.wait_for_full_answers()
     wait_until(lambda: "restore" not in target.run_command("status").stdout, "status names no restore")
+    wait_until(lambda: read_cluster_metric(target, series) == 0, "the gauge counts no shard")
     assert sorted(passage["text"] for passage in target.client.list_passages()) == sorted(
         f"rent {index}" for index in range(PASSAGE_COUNT)
     )

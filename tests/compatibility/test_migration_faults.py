@@ -96,6 +96,7 @@ def test_migration_waits_for_a_lost_text_until_its_passage_is_deleted(packed_clu
     client.delete_passage(damaged_id)
     assert [damaged_id] in [line.get("intended_deletes") for line in read_audit_lines(cluster, "root")]
     wait_until(lambda: read_stage(client) == "finished", "the migration has finished")
+    wait_until(lambda: read_cluster_metric(cluster, "driftless_cluster_migrating") == 0, "the gauge is reset")
     cluster.start_all()
     document = client.send_request("GET", "/v1/document?id=lease").expect_json()
     for passages in (client.list_passages(), document["passages"]):

@@ -105,6 +105,25 @@ TEST_F(DocumentReservationsTest, write_without_reservation_releases_the_document
   EXPECT_TRUE(reservations.admit_write(make_put("lease#0"), kStart));
 }
 
+TEST_F(DocumentReservationsTest, batches_of_one_request_have_separate_positions) {
+  const auto claim = reservations.reserve_documents(make_document_write("first", {"lease"}), kStart);
+  EXPECT_FALSE(admits_document("second", "lease"));
+  EXPECT_TRUE(admits_document("second", "nda"));
+  reservations.finish_write(reservations.reserve_documents(make_document_write("second", {"nda"}), kStart),
+                            std::vector<Version>{7}, kStart);
+  reservations.finish_write(claim, std::vector<Version>{8}, kStart);
+  EXPECT_FALSE(admits_document("third", "lease"));
+}
+
+TEST_F(DocumentReservationsTest, write_loses_its_position_at_its_timeout) {
+  const auto claim = reservations.reserve_documents(make_document_write("first", {"lease"}), kStart);
+  proto::WriteRequest put = make_put("lease#0");
+  put.set_timeout_ms(1000);
+  EXPECT_FALSE(reservations.admit_write(put, kStart));
+  reservations.finish_write(claim, std::vector<Version>{7}, kStart);
+  EXPECT_TRUE(admits_document("second", "lease", seconds(1)));
+}
+
 TEST_F(DocumentReservationsTest, write_that_is_not_repeated_loses_its_position) {
   const auto claim = reservations.reserve_documents(make_document_write("first", {"lease"}), kStart);
   EXPECT_FALSE(reservations.admit_write(make_put("lease#0"), kStart));
