@@ -43,8 +43,6 @@ These are single runs of 25 s on a busy machine, with one shard on three nodes:
 | 20, with 2 MB | 0.3.0 | 0.3 s, 0.8 s | 41 of 64 |
 | | Final | 0.4 s, 2.2 s | 16 of 71 |
 
-A reservation only delays writes before the log, as the simulation of document writes already does at random.
-
 Leaving the overwritten fields out of the digest was not built. It needs a new log format, and would not help if the others change another field or the number of passages.
 
 ## Cost
@@ -59,4 +57,20 @@ The reservation needs cluster version 2.
 A cluster test of puts beside four amendments of 300 kB passed without the queue too, and was not kept.
 
 An independent tester (a model) then found that requests with two large documents in opposite orders waited for each other: 7 of 16 got a 503. A round that reserves now sends its documents in the order of their IDs.
-The tester's script then had 42 successes and no 503, in one run. The suite has no test of that order.
+The tester's script then had 42 successes and no 503, in one run. `tests/api/test_reservation_order.py` fails without that order.
+
+`test_each_of_many_amendments_of_one_document_applies` shows what remains, with slow commits instead of a large document: 47 of 60 amendments timed out in the queue.
+
+### Mutations
+
+`DocumentReservationsTest` noticed 13 of 16 mutations of `document_reservations.cpp`, and `DocumentRoundsTest` the removal of its rule. The three others were:
+
+| Mutation | Outcome |
+|---|---|
+| The batches of one request share a position. | `batches_of_one_request_have_separate_positions` now notices it. |
+| A position outlasts its write's timeout. | `write_loses_its_position_at_its_timeout` now notices it. |
+| A write that reserves nothing releases the reservations of others too. | It changes nothing, since such a write is admitted only once those have expired. |
+
+`ReservationSimulationTest` runs the real queue between models of the log and of the gateways, also with rejected writes, abandoned requests and a failover. It checks that no write passes another's reservation,
+that a holder's document does not change, the order of grants, that no requests wait for each other, and that each makes progress within 10 s. It noticed 10 of the 16 mutations, among them no queue,
+a reversed queue, an ignored owner and positions that never expire. It finds the cycle if its gateways do not sort, and it found [bug 1140](bug-1140-reservation-behind-queued-write.md).

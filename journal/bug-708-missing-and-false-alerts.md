@@ -28,3 +28,7 @@ The active controller sends one read a second to each member of etcd. A healthy 
 
 `tests/operations/test_write_health.py`, `packaging/prometheus/alerts_test.yml`, and assertions in `test_cluster_serves_nothing_until_the_restore_is_resumed` and
 `test_migration_waits_for_a_lost_text_until_its_passage_is_deleted`.
+
+Both assertions fail if their gauge is always 0. Nothing checked that a gauge falls again, so both tests now also wait for 0 at the end, and fail if it is always set.
+
+`WriteFailuresTest` checks the lifetimes of the marks on a simulated clock. It fails if a read's mark lasts 5 minutes, or replaces that of a write.

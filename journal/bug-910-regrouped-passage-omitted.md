@@ -60,3 +60,9 @@ The joint search saves a round. This is the same measurement on two shards, on a
 ## Tests
 
 `test_hits_per_group_omits_no_passage_that_changes_its_group` and `test_hits_per_group_answers_while_inserts_land_among_its_hits` in `tests/api/test_equal_values.py`. `tests/search/test_regrouped_passages.py` moves a passage before each search.
+
+`GroupSearchSimulationTest` runs the real `search_groups` and the merge against model shards, with writes between any two scans, for 5,000 seeds. An answer must be exact for the snapshots of one of its searches,
+a search is repeated only after a new group, and it succeeds once the writes end. The nodes' scans are modelled, so only the cluster test covers their shared snapshot.
+
+It noticed four mutations: the two rounds of version 1, an answer that lacks the members of a new group, a smaller `k` for the members, and only two attempts. The first passed 2,000 seeds with
+uniform writes, so half of the seeds now write only one passage.

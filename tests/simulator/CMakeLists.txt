@@ -12,3 +12,5 @@ target_link_libraries(simulate PRIVATE simulator CLI11::CLI11 Threads::Threads)
 add_executable(simulator_test ${test_sources})
 target_link_libraries(simulator_test PRIVATE simulator GTest::gmock_main)
 add_test(NAME simulator_test COMMAND simulator_test)
+
+add_subdirectory(requests)
