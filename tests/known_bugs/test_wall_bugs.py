@@ -8,7 +8,7 @@ from support.client import encode_json_lines
 from support.keys import connect, create_admin_key
 from support.oracle import compute_shard
 from support.proxy import delay_requests, start_proxy
-from support.releases import start_previous_cluster
+from support.releases import replace_processes, start_previous_cluster
 from support.waiting import wait_until
 from support.walls import create_key, put_wall
 
@@ -34,6 +34,7 @@ def test_listing_revives_no_walled_passage_in_a_restored_cluster(start_small_clu
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 309: version 1 has no conditional change")
 def test_overlapping_wall_loads_hide_a_matter_before_the_finalization(start_small_cluster, monkeypatch):
     cluster = start_previous_cluster(start_small_cluster, monkeypatch, gateways=2, insecure=True)
+    replace_processes(cluster)
     with (
         start_proxy(cluster, "controller-0", "gateway-1", "--controllers") as proxy,
         ThreadPoolExecutor() as executor,
