@@ -51,15 +51,25 @@ Status DocumentReservations::admit_write(const proto::WriteRequest& request, Tim
   auto queued = waiters_.extract(key);
   Waiter waiter =
       queued ? std::move(queued.mapped()) : Waiter{{is_reserving, next_sequence_number_++}, {}, {}};
+  const auto is_reserved = [&](uint64_t document_hash) {
+    const auto found = reservations_.find(document_hash);
+    return found != reservations_.end() && now < found->second.expiry_time;
+  };
+  const bool is_holder = is_reserving && std::ranges::any_of(reservations_, [&](const auto& entry) {
+                           return entry.second.owner == owner && now < entry.second.expiry_time;
+                         });
+  // Any other waiter may be waiting for the holder, directly or through further requests.
+  const auto may_precede_holder = [&](const Waiter& other) {
+    return !other.rank.first && std::ranges::none_of(other.document_hashes, is_reserved);
+  };
   bool is_blocked = false;
   for (const uint64_t document_hash : list_document_hashes(request.batch())) {
     const auto has_precedence = [&](const auto& entry) {
-      return entry.second.rank < waiter.rank && entry.second.document_hashes.contains(document_hash);
+      return entry.second.rank < waiter.rank && entry.second.document_hashes.contains(document_hash) &&
+             (!is_holder || may_precede_holder(entry.second));
     };
-    const auto found = reservations_.find(document_hash);
-    const bool is_reserved = found != reservations_.end() && now < found->second.expiry_time;
-    if (is_reserved ? found->second.owner != owner
-                    : is_reserving && std::ranges::any_of(waiters_, has_precedence)) {
+    if (is_reserved(document_hash) ? reservations_.at(document_hash).owner != owner
+                                   : is_reserving && std::ranges::any_of(waiters_, has_precedence)) {
       waiter.document_hashes.insert(document_hash);
       is_blocked = true;
     }

@@ -6,7 +6,8 @@
 //
 // The gateway repeats a refused write, which keeps its position meanwhile. Between two reservations of a
 // document, all waiting writes that reserve nothing are admitted. The others go in the order of first
-// refusal.
+// refusal. A request that already holds a reservation yields only to the writes that reserve nothing and that
+// no reservation blocks.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

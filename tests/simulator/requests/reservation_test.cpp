@@ -28,7 +28,6 @@ struct ReservationOutcome {
 };
 
 constexpr const char* kDeadlockViolation = "requests wait for each other's reservations";
-constexpr const char* kTimeoutViolation = "a request makes no progress until its timeout";
 
 class ReservationSimulation {
  public:
@@ -232,7 +231,8 @@ class ReservationSimulation {
       }
     }
     check_invariant(!has_wait_cycle(request, {}), kDeadlockViolation);
-    check_invariant(options_.has_faults || get_time() < request.progress_time + kTimeout, kTimeoutViolation);
+    check_invariant(options_.has_faults || get_time() < request.progress_time + kTimeout,
+                    "a request makes no progress until its timeout");
   }
 
   // A request that has lost a reservation may need it again while it holds later ones, until those expire.
@@ -249,6 +249,9 @@ class ReservationSimulation {
 
   void record_admission(Request& request) {
     request.attempts.awaited_ids.clear();
+    const bool is_holder = std::ranges::any_of(holds_, [&](const auto& entry) {
+      return entry.second.owner == &request && get_time() < entry.second.end_time;
+    });
     for (const std::string& id : request.batches.front()) {
       const Request* holder = find_holder(id);
       check_invariant(holder == nullptr || holder == &request,
@@ -261,15 +264,17 @@ class ReservationSimulation {
       }
       if (holder == nullptr) {
         ++outcome_.grant_count;
-        check_grant_order(request, id);
+        check_grant_order(request, id, is_holder);
       }
       holds_[id] = {&request, get_time() + kTimeout};
     }
   }
 
-  void check_grant_order(const Request& request, const std::string& id) {
+  // A request that holds another document may overtake all but the plain writes of this one alone.
+  void check_grant_order(const Request& request, const std::string& id, bool is_holder) {
     for (const Request& other : requests_) {
-      if (other.attempts.awaited_ids.contains(id)) {
+      if (other.attempts.awaited_ids.contains(id) &&
+          (!is_holder || (other.reservation == 0ms && other.batches.front().size() == 1))) {
         check_invariant(other.reservation != 0ms, "a write that reserves nothing waits for two reservations");
         check_invariant(other.attempts.first_refusal_number > request.attempts.first_number,
                         "a reservation overtakes a write that was refused earlier");
@@ -368,9 +373,7 @@ TEST(ReservationSimulationTest, writes_of_one_document_take_turns) {
 }
 
 TEST(ReservationSimulationTest, writes_of_several_documents_take_turns) {
-  Violations violations = find_violations({});
-  EXPECT_EQ(violations.erase(kTimeoutViolation), 1) << "bug 1140 is fixed, so remove this expected failure";
-  EXPECT_EQ(violations, Violations());
+  EXPECT_EQ(find_violations({}), Violations());
 }
 
 TEST(ReservationSimulationTest, writes_take_turns_despite_faults) {

@@ -105,6 +105,23 @@ TEST_F(DocumentReservationsTest, write_without_reservation_releases_the_document
   EXPECT_TRUE(reservations.admit_write(make_put("lease#0"), kStart));
 }
 
+TEST_F(DocumentReservationsTest, holder_overtakes_a_write_that_waits_for_it_but_no_put) {
+  for (const uint32_t reservation_ms : {0, 2000}) {
+    reservations = {};
+    reservations.reserve_documents(make_document_write("holder", {"lease"}), kStart);
+    const auto claim = reservations.reserve_documents(make_document_write("first", {"nda"}), kStart);
+    proto::WriteRequest waiter = make_document_write("waiter", {"lease", "nda"});
+    waiter.set_reservation_ms(reservation_ms);
+    EXPECT_FALSE(reservations.admit_write(waiter, kStart));
+    EXPECT_FALSE(reservations.admit_write(make_put("nda#0"), kStart));
+    reservations.finish_write(claim, std::vector<Version>{7}, kStart);
+    EXPECT_FALSE(admits_document("holder", "nda"));
+    EXPECT_TRUE(reservations.admit_write(make_put("nda#0"), kStart));
+    EXPECT_FALSE(admits_document("other", "nda"));
+    EXPECT_TRUE(admits_document("holder", "nda"));
+  }
+}
+
 TEST_F(DocumentReservationsTest, batches_of_one_request_have_separate_positions) {
   const auto claim = reservations.reserve_documents(make_document_write("first", {"lease"}), kStart);
   EXPECT_FALSE(admits_document("second", "lease"));
