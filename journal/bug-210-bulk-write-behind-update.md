@@ -72,5 +72,5 @@ The tester's script then had 42 successes and no 503, in one run. `tests/api/tes
 | A write that reserves nothing releases the reservations of others too. | It changes nothing, since such a write is admitted only once those have expired. |
 
 `ReservationSimulationTest` runs the real queue between models of the log and of the gateways, also with rejected writes, abandoned requests and a failover. It checks that no write passes another's reservation,
-that a holder's document does not change, the order of grants, that no requests wait for each other, and that each makes progress within 10 s. It noticed 10 of the 16 mutations, among them no queue,
+that a holder's document does not change, the order of grants, that no requests wait for each other, and that each makes progress within 10 s. It noticed 9 of the 16 mutations, among them no queue,
 a reversed queue, an ignored owner and positions that never expire. It finds the cycle if its gateways do not sort, and it found [bug 1140](bug-1140-reservation-behind-queued-write.md).

@@ -78,6 +78,7 @@ check_unit_removal() { expect_failure "$1" run_tests "${4:-.}/$2_test" "$3"; }
 check_document_removal() { check_unit_removal "$1" gateway 'DocumentSimulation*:FilterChangeSimulation*'; }
 check_split_removal() { check_unit_removal "$1" gateway 'SplitSimulation*'; }
 check_upgrade_removal() { check_unit_removal "$1" simulator 'ReleaseUpgradeSimulation*' simulator; }
+check_request_removal() { check_unit_removal "$1" request_simulator '*Simulation*' simulator/requests; }
 check_conflict_removal() { check_unit_removal "$1" repair 'WriteConflicts*:EntryFootprint*'; }
 
 replace_text replication/secondary.cpp 'std::min(matched_position_, log_.get_durable_position())' 'matched_position_'
@@ -490,5 +491,14 @@ check_upgrade_removal "refusal of a member whose release lacks the cluster versi
 
 replace_text controller/planning/restore_recovery.cpp 'cluster_version_ = request.known_cluster_version();' ''
 check_upgrade_removal "recovery of the cluster version after a restore of etcd"
+
+replace_text node/document_reservations.cpp 'is_reserving && std::ranges::any_of(waiters_' 'false && std::ranges::any_of(waiters_'
+check_request_removal "queue of the writes that a reservation refuses"
+
+replace_text node/document_reservations.cpp '!is_holder ||' 'true ||'
+check_request_removal "precedence of a reservation's holder over the writes that wait for it"
+
+replace_text gateway/search/group_expansion.cpp 'if (has_cluster_version(ClusterVersion::kRelease040))' 'if (false)'
+check_request_removal "one scan for the groups and their members"
 
 exit $((missed_count > 0))
