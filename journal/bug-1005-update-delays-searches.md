@@ -27,7 +27,17 @@ The first steps of a change, and those that writes wait for, are not paced. The 
 The second update had another filter, and followed a restart. [limits-on-full-nodes.md](limits-on-full-nodes.md) has the cluster.
 
 An independent tester (a model) then showed that the first steps, which all shards take at once, blocked unrelated puts. They now have the small size too. With 96 shards on three nodes and five cores,
-the slowest unrelated put took 1.8 s instead of 3.1 s, and that of a matched passage 2.0 s instead of 6.1 s, in one run each. Without searches, the later steps still have no limit for the whole node.
+the slowest unrelated put took 1.8 s instead of 3.1 s, and that of a matched passage 2.0 s instead of 6.1 s, in one run each.
+
+Without searches, the later steps still had no limit for the whole node: 96 shards put 288 steps into each apply queue. The primaries of a node now have two more pending steps than it has threads, and the shard that has waited
+longest goes first. The tester's script updated 400,000 passages in 96 shards, on three nodes with one apply thread each and six cores together. The runs alternated:
+
+| No searches but a probe | Slowest unrelated put | Slowest put of a matched passage | Slowest small update | Probe searches refused |
+|---|---|---|---|---|
+| Before | 503 after 10 s; 6.2 s | 503 after 10 s, twice | 8.2 s; 11.7 s | 13 of 44; 12 of 56 |
+| After | 1.5 s; 1.5 s | 1.6 s; 1.8 s | 1.5 s; 1.4 s | None of 471 |
+
+The update on full nodes was not repeated, so it is unknown whether its 195 epochs with a stalled replica are gone.
 
 ## Cost
 
@@ -35,4 +45,4 @@ Without searches, the same cluster updated about 43,000 passages a second. Any s
 
 ## Tests
 
-`test_large_change_yields_to_searches_and_ends`.
+`tests/api/test_paced_changes.py`.

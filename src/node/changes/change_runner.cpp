@@ -34,7 +34,7 @@ constexpr size_t kMaxSmallStepPassageCount = 128;
 constexpr size_t kMaxSmallStepBytes = size_t{16} << 10;
 constexpr size_t kMaxSmallStepCostBytes = size_t{64} << 10;
 constexpr size_t kScannedVersionCount = 65536;
-// A shard takes a paced step after this time even without a turn. A gateway gives up after 10 s without one.
+// A shard takes a small step after this time even without a turn. A gateway gives up after 10 s without one.
 constexpr milliseconds kMaxTurnWait{2000};
 // Of a paced step, on all replicas.
 constexpr milliseconds kPacedStepProcessorTime{20};
@@ -43,10 +43,8 @@ StepLimits get_paced_step_limits() {
   return {.passage_count = 512, .text_bytes = size_t{128} << 10, .cost_bytes = size_t{128} << 10};
 }
 
-// The first steps of a change are not paced, nor are those that writes wait for.
-bool should_pace_step(const ReplicaData& data, const proto::ShardState& state) {
-  return is_serving_searches(Clock::now()) && state.filter_changes(0).cursor() != 0 &&
-         !data.store->get_change_cache().get_blocked_documents().has_unplanned_keys();
+bool has_blocked_writes(const ReplicaData& data) {
+  return data.store->get_change_cache().get_blocked_documents().has_unplanned_keys();
 }
 
 void wait_for_step_budget() {
@@ -109,7 +107,11 @@ std::string encode_filter_change(const ReplicaData& data, proto::FilterChangeRec
 }
 
 ChangeRunner::ChangeRunner(ReplicaHost& host, EventLoop& loop, const KeyReplica& keys, size_t thread_count)
-    : host_(host), loop_(loop), keys_(keys), planners_("change-plan", thread_count) {
+    : host_(host),
+      loop_(loop),
+      keys_(keys),
+      max_large_step_count_(thread_count + kMaxPendingLargeStepCount - 1),
+      planners_("change-plan", thread_count) {
   loop_.post_after(kPollInterval, [this] { poll_shards(); });
 }
 
@@ -126,7 +128,7 @@ bool ChangeRunner::is_throttled(ShardId shard, const ShardRun& run) const {
     return false;
   }
   const ReplicaDataPointer data = host_.find_data(shard);
-  return data && !data->store->get_change_cache().get_blocked_documents().has_unplanned_keys();
+  return data && !has_blocked_writes(*data);
 }
 
 // A step that cannot commit does not keep the turn.
@@ -137,17 +139,29 @@ bool ChangeRunner::is_turn_taken() const {
   });
 }
 
-void ChangeRunner::end_turn(ShardRun& run) {
-  if (run.pending_step_count > 0 || !std::exchange(run.has_turn, false)) {
-    return;
+// Nor does it count here.
+bool ChangeRunner::has_step_capacity() const {
+  const TimePoint now = Clock::now();
+  size_t step_count = 0;
+  for (const auto& [shard, run] : runs_) {
+    step_count += size_t{run.is_planning} +
+                  (now < run.large_step_time + kMaxTurnWait ? run.pending_large_step_count : 0);
   }
+  return step_count < max_large_step_count_;
+}
+
+void ChangeRunner::end_turn(ShardRun& run) {
+  run.has_turn &= run.pending_step_count > 0;
   std::multimap<TimePoint, ShardId> waiting_shards;
   for (const auto& [shard, other_run] : runs_) {
     if (&other_run != &run && !other_run.has_failed) {
       waiting_shards.emplace(other_run.large_step_time, shard);
     }
   }
-  for (auto entry = waiting_shards.begin(); entry != waiting_shards.end() && !is_turn_taken(); ++entry) {
+  for (auto entry = waiting_shards.begin();
+       entry != waiting_shards.end() &&
+       (is_serving_searches(Clock::now()) ? !is_turn_taken() : has_step_capacity());
+       ++entry) {
     continue_changes(entry->second);
   }
 }
@@ -176,21 +190,26 @@ void ChangeRunner::continue_changes(ShardId shard) {
     return;
   }
   ShardRun& run = runs_[shard];
-  const bool is_paced = should_pace_step(*driver->get_data(), *state);
-  if (is_paced && (run.pending_step_count > 0 ||
-                   (is_turn_taken() && Clock::now() < run.large_step_time + kMaxTurnWait))) {
+  // The first step of a change does not wait, nor do those that writes wait for.
+  const bool may_wait = !has_blocked_writes(*driver->get_data());
+  const bool has_started = state->filter_changes(0).cursor() != 0;
+  const bool is_paced = may_wait && has_started && is_serving_searches(Clock::now());
+  const bool lacks_turn =
+      is_paced ? run.pending_step_count > 0 || is_turn_taken()
+               : may_wait && (has_started || run.pending_large_step_count > 0) && !has_step_capacity();
+  if (lacks_turn && (run.pending_step_count > 0 || Clock::now() < run.large_step_time + kMaxTurnWait)) {
     return;
   }
   run.has_turn |= is_paced;
   run.is_planning = true;
   planners_.submit(
       [this, shard, data = driver->get_data(), plan = std::move(run.plan),
-       is_disk_full = host_.is_disk_full(shard), is_paced]() mutable {
+       is_disk_full = host_.is_disk_full(shard), is_paced,
+       limits = is_paced || lacks_turn ? get_paced_step_limits() : StepLimits()]() mutable {
         if (is_paced) {
           wait_for_step_budget();
         }
-        Result<std::optional<PlannedStep>> result =
-            plan_next_step(*data, plan, is_disk_full, is_paced ? get_paced_step_limits() : StepLimits());
+        Result<std::optional<PlannedStep>> result = plan_next_step(*data, plan, is_disk_full, limits);
         loop_.post([this, shard, plan = std::move(plan), result = std::move(result)]() mutable {
           propose_step(shard, std::move(plan), std::move(result));
         });
@@ -241,7 +260,7 @@ Result<std::optional<ChangeRunner::PlannedStep>> ChangeRunner::plan_next_step(
   }
   RunningChange& change = queue->get_changes()[*change_index];
   if (is_disk_full && change.rule->is_update() && !change.rule->marks_deletes() &&
-      !cache.get_blocked_documents().has_unplanned_keys()) {
+      !has_blocked_writes(data)) {
     return make_error(ErrorCode::kOverloaded, "the update waits for disk space");
   }
   if (plan.change_id.empty()) {

@@ -51,9 +51,9 @@ class ChangeRunner {
     bool has_failed = false;
     size_t pending_step_count = 0;
     size_t pending_large_step_count = 0;
-    // The proposed large steps, and the time of the last one.
+    // The proposed large steps, and the time of the last one or of the run's start.
     size_t large_step_count = 0;
-    TimePoint large_step_time;
+    TimePoint large_step_time = Clock::now();
     bool has_turn = false;  // From the planning of a paced step until no step is pending.
   };
 
@@ -64,6 +64,10 @@ class ChangeRunner {
   // Searches wait for the unapplied steps of every shard that they scan. Beside them, the node's shards
   // therefore take turns, with one small step each.
   bool is_turn_taken() const;
+  // Whether the node has fewer than max_large_step_count_ large steps that are being planned or are pending.
+  // Every other write waits behind them in the apply queues.
+  bool has_step_capacity() const;
+  // Call it when run has fewer steps than before. Continues the other shards that have waited longest.
   void end_turn(ShardRun& run);
   // True if the shard's next step has to wait, because the node is short of memory or disk space.
   bool is_throttled(ShardId shard, const ShardRun& run) const;
@@ -76,6 +80,7 @@ class ChangeRunner {
   ReplicaHost& host_;
   EventLoop& loop_;
   const KeyReplica& keys_;
+  const size_t max_large_step_count_;
   std::map<ShardId, ShardRun> runs_;
   WorkQueue planners_;
 };
