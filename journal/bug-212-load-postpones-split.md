@@ -1,6 +1,4 @@
-# Bug 212: a load postponed a split, and delays the failover of other shards
-
-The second part is open.
+# Bug 212: a load postponed a split, and delayed the failover of other shards
 
 ## Found by
 
@@ -14,7 +12,7 @@ Four bulk clients kept a split of 1 s from ending for the 45 s of their load. Wh
 
 A child logs one import at a time, and the parent took any number of writes.
 
-A failover needs a stable floor in the log of shard 0, which every member applies only after the entries before it. The controller's log shows 2.6 to 2.8 s between the new epoch and its activation.
+A failover needed a stable floor in the log of shard 0, which every member applies only after the entries before it. The controller's log shows 2.6 to 2.8 s between the new epoch and its activation.
 Writing such an entry to those disks can also exceed the 1.5 s after which a replica of shard 0 counts as stalled.
 
 ## Fix
@@ -23,12 +21,21 @@ While a shard is being copied, its [write window](bug-1003-load-evicts-healthy-r
 
 The window also leaves at most 16 MiB, or one write, before a floor. **That did not shorten the tester's failover:** it took 3.5, 5.3, 4.2 and 4.1 s, against 3.1 and 3.9 s before, on a busy machine. One such document is enough.
 
-A floor could count once it is committed, since most reads of the floors already include the updates in the log. The reads that fence do not, so that needs a new proof and a new cluster version. It was not built.
+**A floor now counts once it is published,** that is, once a majority knows of its commit. The primary reports it from its log, and proposes the next one without waiting for the apply. No later read misses it:
+
+- Let it be published in epoch E. A majority then knows that E is activated, so a later read cannot get a majority in an earlier epoch.
+- Each in-sync member of E or of a later epoch has the entry in its log or its store, and an answer without a fence covers both.
+- An answer with a fence now uses that of a get. It waits for the highest committed position of a majority, which includes every published one. The fence of a scan covers only stable entries.
+
+A floor that is only committed would not do, because the secondaries may store it before they learn of the activation.
 
 ## Cost
 
-A load runs at most at a third of one client's speed on a shard that is being copied. It needs cluster version 2.
+A load runs at most at a third of one client's speed on a shard that is being copied. A read of the floors that needs a fence now waits for its replica's apply. Both parts need cluster version 2.
+
+The floor is still logged after the earlier entries, so it waits for their transfer and their sync. I did not repeat the tester's measurement with slow syncs.
 
 ## Tests
 
-`leaves_two_thirds_of_the_time_to_a_split`, and `tests/cluster/test_split_during_load.py`, which is marked `long`. The expected failure `test_failover_does_not_wait_for_a_write_of_shard_0` shows the open part with a write whose application is blocked.
+`leaves_two_thirds_of_the_time_to_a_split`, and `tests/cluster/test_split_during_load.py`, which is marked `long`. `test_failover_does_not_wait_for_a_write_of_shard_0` has two failovers beside a write whose apply is blocked.
+The simulator checks that each fence, and each majority that answers a read of the floors, covers the published entries.

@@ -2,10 +2,34 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "placement/floor_shard.h"
 #include "replication/epoch_floors.h"
 
 namespace driftless {
+namespace {
+
+// Returns the floors that no later read can miss, or nothing while those are unknown.
+std::optional<proto::EpochFloors> find_readable_floors(const ReplicaDriver& primary, Epoch history) {
+  const Replica& replica = *primary.get_replica();
+  const auto state = primary.get_data()->store->share_state();
+  if (!has_cluster_version(ClusterVersion::kRelease040)) {
+    // A replica of 0.3.0 may answer without an update that is not stable.
+    return LogPosition{state->epoch_floors().position()} <= replica.get_status().stable_position
+               ? std::optional(select_known_floors(state->epoch_floors(), history))
+               : std::nullopt;
+  }
+  const auto table = add_logged_updates(
+      state->epoch_floors(), replica.list_published_records().value_or(std::vector<LogEntryPointer>()),
+      replica.get_status().last_position);
+  return select_known_floors(table ? *table : state->epoch_floors(), history);
+}
+
+bool covers_request(const std::optional<proto::EpochFloors>& floors, const proto::EpochFloors& request) {
+  return floors && floors->history() == request.history() && covers_floors(*floors, request);
+}
+
+}  // namespace
 
 void FloorService::register_methods(RpcServer& server) {
   server.register_method<proto::ReadFloorsRequest, proto::ReadFloorsResponse>(
@@ -38,15 +62,16 @@ void FloorService::read_floors(const proto::ReadFloorsRequest& request,
       return;
     }
   }
-  driver->fence_scan(
-      [driver, answer_request, respond = std::move(respond)](const Result<ValidState>& state) mutable {
-        respond(state.map([&](ValidState /*state*/) {
-          proto::ReadFloorsResponse response =
-              answer_request(driver->get_data()->store->share_state()->epoch_floors());
+  // The fence of a scan would not wait for an update that is published but not stable.
+  driver->fence(
+      [answer_request, respond = std::move(respond)](const Result<ReplicaDataPointer>& fenced) mutable {
+        respond(fenced.map([&](const ReplicaDataPointer& data) {
+          proto::ReadFloorsResponse response = answer_request(data->store->share_state()->epoch_floors());
           response.set_required_count(1);
           return response;
         }));
-      });
+      },
+      ReadScope::kAnyShard);
 }
 
 void FloorService::refresh_floors() {
@@ -55,20 +80,18 @@ void FloorService::refresh_floors() {
     publish_floors(std::nullopt);
     return;
   }
-  const auto state = driver->get_data()->store->share_state();
   const Epoch history = get_history(driver->get_replica()->get_configuration());
-  std::optional<proto::EpochFloors> floors;
-  // A read of the floors may still miss an update that is not stable.
-  if (LogPosition{state->epoch_floors().position()} <= driver->get_replica()->get_status().stable_position) {
-    floors = select_known_floors(state->epoch_floors(), history);
+  const std::optional<proto::EpochFloors> floors = find_readable_floors(*driver, history);
+  if (floors) {
     publish_floors(floors);
   }
   const auto assignment = host_.get_view().assignments.find(kFloorShard);
-  if (is_proposing_ || assignment == host_.get_view().assignments.end()) {
+  if (assignment == host_.get_view().assignments.end()) {
     return;
   }
   const proto::EpochFloors& request = assignment->second.requested_floors();
-  if (Epoch{request.history()} != history || covers_floors(floors.value_or(proto::EpochFloors()), request)) {
+  if (Epoch{request.history()} != history || covers_floors(floors.value_or(proto::EpochFloors()), request) ||
+      covers_request(proposed_floors_, request)) {
     return;
   }
   update_budget_.refill(Clock::now(), kMaxFloorUpdatesPerS);
@@ -77,11 +100,13 @@ void FloorService::refresh_floors() {
   }
   proto::LogRecord record;
   *record.mutable_epoch_floors() = request;
-  is_proposing_ = true;
+  proposed_floors_ = request;
   driver->propose(
       record.SerializeAsString(), TimePoint::max(),
-      [this](const WriteOutcome& outcome) {
-        is_proposing_ = false;
+      [this, number = ++proposal_count_](const WriteOutcome& outcome) {
+        if (number == proposal_count_) {
+          proposed_floors_.reset();
+        }
         if (outcome) {
           loop_.post([this] { refresh_floors(); });
         }
@@ -93,8 +118,7 @@ void FloorService::publish_floors(const std::optional<proto::EpochFloors>& floor
   MutexLock lock(mutex_);
   const auto previous = std::exchange(published_floors_, floors);
   lock.unlock();
-  if (floors &&
-      (!previous || previous->history() != floors->history() || !covers_floors(*previous, *floors))) {
+  if (floors && !covers_request(previous, *floors)) {
     request_heartbeat_();
   }
 }

@@ -17,7 +17,8 @@ class FloorService {
 
   // Serves ReadFloorsRequest, and starts to call refresh_floors() periodically.
   void register_methods(RpcServer& server);
-  // On the primary: publishes the stable floors, and logs those that the controller's view requests.
+  // On the primary: publishes the floors that every read returns, and logs those that the controller's view
+  // requests.
   void refresh_floors();
   // Thread-safe.
   void add_to_report(proto::MemberReport& report) const;
@@ -29,7 +30,9 @@ class FloorService {
   ReplicaHost& host_;
   EventLoop& loop_;
   Callback<void()> request_heartbeat_;
-  bool is_proposing_ = false;
+  // The last proposal, until it is applied or has failed.
+  std::optional<proto::EpochFloors> proposed_floors_;
+  uint64_t proposal_count_ = 0;
   TokenBucket update_budget_{kMaxFloorUpdateBurst};
   mutable Mutex mutex_;
   std::optional<proto::EpochFloors> published_floors_ GUARDED_BY(mutex_);

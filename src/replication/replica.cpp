@@ -148,11 +148,16 @@ class Replica::State {
     }
     const LogPosition stable_position = quorum_.get_stable_position();
     const LogPosition base_position = get_retained_position();
-    auto entries = base_position <= stable_position ? log_.list_cached_records(base_position) : std::nullopt;
+    auto entries = base_position <= stable_position ? log_.list_cached_records(base_position, kMaxLogPosition)
+                                                    : std::nullopt;
     if (!entries) {
       return tl::unexpected(FenceReason::kUnstable);
     }
     return UnstableSuffix{base_position, stable_position, std::move(*entries)};
+  }
+
+  std::optional<std::vector<LogEntryPointer>> list_published_records() const {
+    return log_.list_cached_records(applied_position_, quorum_.get_published_position());
   }
 
   void set_unconfirmed_pause(PauseId pause) { quorum_.set_unconfirmed_pause(pause); }
@@ -555,6 +560,10 @@ void Replica::write_back(LogPosition position) {
 
 tl::expected<UnstableSuffix, FenceReason> Replica::get_unstable_suffix(Epoch floor) const {
   return state_->get_unstable_suffix(floor);
+}
+
+std::optional<std::vector<LogEntryPointer>> Replica::list_published_records() const {
+  return state_->list_published_records();
 }
 
 void Replica::set_unconfirmed_pause(PauseId pause) {

@@ -78,13 +78,17 @@ class Replica {
   // it, and the floor shard confirms that the shard's floor was still `floor` after the search had begun.
   [[nodiscard]] tl::expected<UnstableSuffix, FenceReason> get_unstable_suffix(Epoch floor) const;
 
+  // Returns the records that await their apply, or nothing unless all are in memory. Every fence that starts
+  // from now on, on any replica, completes only after they are applied there.
+  std::optional<std::vector<LogEntryPointer>> list_published_records() const;
+
   // See ReadQuorum::set_unconfirmed_pause.
   void set_unconfirmed_pause(PauseId pause);
 
   // The log then keeps no more for a member that catches up than for one that is down.
   void set_disk_low(bool is_disk_low);
-  // The replica's apply has moved forward in a queue that it shares with others, so it is busy and not
-  // stalled.
+  // The replica's apply computes, or has moved forward in a queue that it shares with others, so it is
+  // busy and not stalled.
   void on_apply_queue_advanced();
 
   // Completions of the storage actions.

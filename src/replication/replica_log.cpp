@@ -126,15 +126,16 @@ LogSlice ReplicaLog::get_batch(LogRange range) {
   return batch;
 }
 
-std::optional<std::vector<LogEntryPointer>> ReplicaLog::list_cached_records(
-    LogPosition start_position) const {
+std::optional<std::vector<LogEntryPointer>> ReplicaLog::list_cached_records(LogPosition start_position,
+                                                                            LogPosition end_position) const {
   if (start_position + 1 < first_cached_position_) {
     return std::nullopt;
   }
   std::vector<LogEntryPointer> entries;
-  for (size_t index = get_index(start_position + 1); index < slots_.size(); ++index) {
-    if (!slots_[index].entry->payload().empty()) {
-      entries.push_back(slots_[index].entry);
+  end_position = std::min(end_position, get_last_position());
+  for (LogPosition position = start_position + 1; position <= end_position; ++position) {
+    if (const LogEntryPointer& entry = slots_[get_index(position)].entry; !entry->payload().empty()) {
+      entries.push_back(entry);
     }
   }
   return entries;

@@ -42,8 +42,10 @@ class ReplicaLog {
   // entries and schedules a read; ask again after on_read().
   LogSlice get_batch(LogRange range);
 
-  // Returns the entries after start_position that are not no-ops, or nothing unless all are in memory.
-  std::optional<std::vector<LogEntryPointer>> list_cached_records(LogPosition start_position) const;
+  // Returns the entries in (start_position, end_position] that are not no-ops, or nothing unless all are in
+  // memory.
+  std::optional<std::vector<LogEntryPointer>> list_cached_records(LogPosition start_position,
+                                                                  LogPosition end_position) const;
 
   // Adds the log's write, read and trim. The log may be trimmed up to trimmable_position, which must not
   // exceed applied_position.

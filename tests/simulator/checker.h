@@ -38,6 +38,17 @@ class Checker {
   LogPosition get_revealed_position() const { return std::max(acknowledged_position_, read_position_); }
   void record_read(LogPosition position) { read_position_ = std::max(read_position_, position); }
 
+  // The highest position whose records a replica has listed as published, as the primary of the floor shard
+  // does. A recovery begins another history, in which they may be lost.
+  using PublishedPositions = std::map<Epoch, LogPosition>;
+  const PublishedPositions& get_published_positions() const { return published_positions_; }
+  static LogPosition get_position(const PublishedPositions& positions, Epoch history) {
+    return positions.contains(history) ? positions.at(history) : LogPosition{};
+  }
+  void record_publication(Epoch history, LogPosition position) {
+    published_positions_[history] = std::max(published_positions_[history], position);
+  }
+
   // Every replica applies the same entries in the same order, and each request once.
   void check_applied_entry(const std::string& node, const AppliedState& state, const std::string& request_id,
                            Version version);
@@ -61,6 +72,7 @@ class Checker {
   std::vector<HistoryEntry> history_;
   LogPosition acknowledged_position_{};
   LogPosition read_position_{};
+  PublishedPositions published_positions_;
   std::map<std::string, Version> request_versions_;
 };
 

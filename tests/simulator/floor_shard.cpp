@@ -131,13 +131,33 @@ void SearchGateway::send_read(const SendFloorRead& read, const std::string& addr
   const auto respond = [this, address, finish](const proto::ReadFloorsResponse& response) {
     cluster_.get_network().send_packet(address, kSearchGatewayName, [finish, response] { finish(response); });
   };
-  cluster_.get_network().send_packet(kSearchGatewayName, address, [=, this, request = read.request] {
-    if (source_ == FloorSource::kSimulatedShard) {
-      cluster_.get_node(address).submit_floor_read(request, respond);
-    } else if (!cluster_.get_floor_shard().is_down()) {
-      respond(cluster_.get_floor_shard().answer_read(request));
-    }
-  });
+  const Checker::PublishedPositions published_positions = cluster_.get_checker().get_published_positions();
+  cluster_.get_network().send_packet(
+      kSearchGatewayName, address, [=, this, id = read.read, request = read.request] {
+        if (source_ == FloorSource::kSimulatedShard) {
+          cluster_.get_node(address).submit_floor_read(
+              request, [=, this](const proto::ReadFloorsResponse& response) {
+                const Epoch history =
+                    get_history(cluster_.get_node(address).get_replica()->get_configuration());
+                check_floor_response(id, address, response,
+                                     Checker::get_position(published_positions, history));
+                respond(response);
+              });
+        } else if (!cluster_.get_floor_shard().is_down()) {
+          respond(cluster_.get_floor_shard().answer_read(request));
+        }
+      });
+}
+
+void SearchGateway::check_floor_response(FloorReadId read, const std::string& node,
+                                         const proto::ReadFloorsResponse& response,
+                                         LogPosition published_position) {
+  auto& responders = floor_responses_[{read, response.version().activated_epoch()}];
+  responders[node] = cluster_.get_node(node).get_replica()->get_status().last_position;
+  for (const auto& [name, last_position] : responders) {
+    require(responders.size() < response.required_count() || last_position >= published_position,
+            "{} has confirmed the floors without the published position {}", name, published_position);
+  }
 }
 
 void SearchGateway::receive_reply(SearchId id, const std::optional<UnfencedReply>& reply) {

@@ -73,6 +73,9 @@ class SearchGateway {
   void poll_floor_check(bool has_sent_scans);
   RouteTablePointer create_routes() const;
   void send_read(const SendFloorRead& read, const std::string& address);
+  // A majority in one activated epoch has logged what was published before the read was sent.
+  void check_floor_response(FloorReadId read, const std::string& node,
+                            const proto::ReadFloorsResponse& response, LogPosition published_position);
   void receive_reply(SearchId id, const std::optional<UnfencedReply>& reply);
   void finish_if_ready(SearchId id);
   TimePoint get_time_point() const;
@@ -81,6 +84,8 @@ class SearchGateway {
   const FloorSource source_;
   FloorCheck floor_check_{LatencyObjective()};
   std::map<SearchId, Search> searches_;
+  // For each read and activated epoch of the simulated shard: the last log position of each responder.
+  std::map<std::pair<FloorReadId, uint64_t>, std::map<std::string, LogPosition>> floor_responses_;
   uint64_t search_count_ = 0;
   TimePoint timer_time_ = TimePoint::max();
 };

@@ -288,6 +288,8 @@ void Node::submit_read(CompletionCallback callback, ReadKind kind) {
     const bool is_scan = kind == ReadKind::kScan;
     const LogPosition required_position =
         is_scan ? checker.get_revealed_position() : checker.get_applied_position();
+    const Epoch history = get_history(process_->replica->get_configuration());
+    const LogPosition published_position = Checker::get_position(checker.get_published_positions(), history);
     const LogPosition initial_position = get_scanned_position();
     const CompletionCallback finish_initial =
         join_results(std::bind_front(&Node::reply_to_read, this, initial_position, callback));
@@ -303,6 +305,9 @@ void Node::submit_read(CompletionCallback callback, ReadKind kind) {
               is_scan ? get_scanned_position() : process_->vectors->get_position();
           cluster_.get_checker().check_read(name_, applied, is_initial ? initial_position : current_position,
                                             required_position);
+          require(is_scan || current_position >= published_position ||
+                      history != get_history(process_->replica->get_configuration()),
+                  "a fence of {} has completed before the published position {}", name_, published_position);
           if (is_initial) {
             finish_initial(true);
             return;
@@ -381,6 +386,11 @@ void Node::reply_to_read(LogPosition position, const CompletionCallback& callbac
 void Node::perform_actions() {
   process_->replica->set_unconfirmed_pause(process_->pauses.find_unconfirmed_pause(get_time_point()));
   ReplicaActions actions = process_->replica->take_actions();
+  if (const auto records = process_->replica->list_published_records(); records && !records->empty()) {
+    cluster_.get_checker().record_publication(
+        get_history(process_->replica->get_configuration()),
+        process_->replica->get_status().applied_position + records->size());
+  }
   for (auto& outgoing : actions.messages) {
     send_message(std::move(outgoing));
   }
