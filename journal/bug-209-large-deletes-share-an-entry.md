@@ -22,7 +22,12 @@ A batch counts four deleted passages as one put, in an amendment too. The same r
 The survey refuses an update that would write over 32 MiB of one document's texts again, which is twice the limit of a document write. A document of over 2 MiB is no longer part of the start, and the gateway
 waits for a step for the whole 10 s. The update above gets a 400 after 1.5 s.
 
-A document within the limits can still take over 10 s on a starved node: see [largest-requests.md](largest-requests.md).
+A document within the limits can still take over 10 s on a starved node: see [largest-requests.md](largest-requests.md). Two rules keep that within its shard:
+
+- A replica counts as making progress for each 100 ms of processor time that its task, or a task before it in the queue, has used. A thread on a hung disk uses none, so it is still evicted after 5 s.
+- While all apply threads have been in their tasks for 250 ms, one spare thread takes the next ones.
+
+The later writes of the same shard still wait for the document, because a log is applied in order.
 
 | Option for such a document, not built | Why not |
 |---|---|
@@ -33,6 +38,8 @@ A document within the limits can still take over 10 s on a starved node: see [la
 
 Deleting documents of over 64 passages takes more log entries. An update of 32 to 128 MiB of one document, which an idle node could do, now needs a narrower filter. The survey reads the texts of a document with over 512 matches.
 
+A node can apply one more large entry at a time, with its memory. An apply that loops forever is evicted only by the [rule for slow nodes](bug-213-slow-replica.md).
+
 ## Tests
 
-`BulkPlanTest.documents_that_lose_many_passages_share_no_batch`, and `tests/api/test_large_updates.py`.
+`BulkPlanTest.documents_that_lose_many_passages_share_no_batch`, `tests/api/test_large_updates.py`, `tests/cluster/test_long_apply.py` and `tests/unit/replica/apply_queue_test.cpp`.

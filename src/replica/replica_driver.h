@@ -48,6 +48,7 @@ struct ReplicaEnvironment {
   ClusterViewPointer view;
   bool is_controller_connected = false;
   bool is_disk_low = false;
+  std::vector<uint64_t> computing_apply_tasks;  // ApplyQueue::poll_computing_tasks() at the last timer.
   // Each is reopened only once for its text digests, or a disk that fails now and then would keep it closed.
   std::set<ShardId> reopened_shards;
   std::unique_ptr<NodeStorage> storage;
@@ -229,8 +230,9 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   bool is_handing_over_ = false;
   std::string logged_handover_error_;
   std::optional<StoredBatch> stored_batch_;  // Waits for the indexing of its predecessor.
-  // The number of its last task in the apply queue, and the queue's started count at the last timer.
-  uint64_t apply_task_number_ = 0;
+  // The numbers of its last tasks in the apply queue, and the queue's started count at the last timer.
+  uint64_t store_task_number_ = 0;
+  uint64_t index_task_number_ = 0;
   uint64_t started_apply_task_count_ = 0;
   size_t storage_action_count_ = 0;
   Callback<void()> on_storage_idle_;

@@ -262,6 +262,7 @@ void ReplicaHost::run_replica_timers() {
        .is_loading = Clock::now() < environment_.bulk_store_end_time.load() + kMaxLoadGap});
   write_pressure_ = write_pressure_meter_.get_pressure();
   environment_.is_disk_low = is_disk_low(get_resources());
+  environment_.computing_apply_tasks = environment_.apply_queue.poll_computing_tasks();
   for (const auto& [shard, driver] : drivers_) {
     driver->on_timer();
     publish_report(*driver);

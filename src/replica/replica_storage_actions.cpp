@@ -200,7 +200,7 @@ void ReplicaDriver::store_entries(LogSlice slice) {
       index_stored_batch();
     };
   };
-  apply_task_number_ = environment_.apply_queue.submit(create_storage_action(std::move(store)));
+  store_task_number_ = environment_.apply_queue.submit(create_storage_action(std::move(store)));
 }
 
 void ReplicaDriver::index_stored_batch() {
@@ -232,7 +232,7 @@ void ReplicaDriver::index_stored_batch() {
       index_stored_batch();
     };
   };
-  apply_task_number_ = environment_.apply_queue.submit(create_storage_action(std::move(index_batch)));
+  index_task_number_ = environment_.apply_queue.submit(create_storage_action(std::move(index_batch)));
 }
 
 void ReplicaDriver::track_apply_queue() {
@@ -240,7 +240,11 @@ void ReplicaDriver::track_apply_queue() {
   // The replica's last task may have started since the last timer. If that one hangs, no further call
   // follows.
   const uint64_t previous_count = std::exchange(started_apply_task_count_, started_count);
-  if (previous_count < std::min(started_count, apply_task_number_) &&
+  const uint64_t last_task_number = std::max(store_task_number_, index_task_number_);
+  const bool is_computing = std::ranges::any_of(environment_.computing_apply_tasks, [&](uint64_t number) {
+    return started_count < last_task_number || number == store_task_number_ || number == index_task_number_;
+  });
+  if ((is_computing || previous_count < std::min(started_count, last_task_number)) &&
       has_cluster_version(ClusterVersion::kRelease040)) {
     replica_->on_apply_queue_advanced();
   }

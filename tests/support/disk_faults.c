@@ -37,7 +37,9 @@ static int inject_fault(const char* operation, int descriptor) {
   const int initial_errno = errno;
   int error_number = 0;
   while ((error_number = match_rule(operation, descriptor)) == 0) {
-    usleep(10000);
+    if (getenv("DISK_FAULT_SPINS") == NULL) {  // Otherwise the operation stands for a long computation.
+      usleep(10000);
+    }
   }
   errno = error_number > 0 ? error_number : initial_errno;
   return error_number > 0;

@@ -26,14 +26,6 @@ bool set_policy(pthread_t thread, int policy) {
   return pthread_setschedparam(thread, policy, &parameters) == 0;
 }
 
-Duration read_cpu_time(pthread_t thread) {
-  clockid_t clock{};
-  timespec time{};
-  pthread_getcpuclockid(thread, &clock);
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 bool can_leave_idle_class() {
   bool is_permitted = false;
   std::jthread([&] {
@@ -114,6 +106,14 @@ class ThreadRegistration {
 };
 
 }  // namespace
+
+Duration read_cpu_time(pthread_t thread) {
+  clockid_t clock{};
+  timespec time{};
+  pthread_getcpuclockid(thread, &clock);
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 void set_idle_priority() {
   adopt_idle_priority();

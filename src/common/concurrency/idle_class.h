@@ -1,6 +1,10 @@
 // Keeps sustained background work from delaying a thread that wakes up. See journal/idle-class.md.
 #pragma once
 
+#include <pthread.h>
+
+#include "common/types.h"
+
 namespace driftless {
 
 // Calls set_background_priority(), and also moves the calling thread to SCHED_IDLE while it is busy and finds
@@ -13,5 +17,8 @@ void set_idle_priority();
 
 // The same for a thread that has inherited its nice value from a background thread, and perhaps SCHED_IDLE.
 void adopt_idle_priority();
+
+// Returns the processor time that a running thread has used.
+Duration read_cpu_time(pthread_t thread);
 
 }  // namespace driftless

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <future>
 #include <semaphore>
+#include <thread>
 
 namespace driftless {
 namespace {
@@ -75,6 +76,37 @@ TEST(ApplyQueue, admits_a_write_although_other_primaries_sustain_the_backlog) {
 TEST(ApplyQueue, admits_a_write_while_its_threads_are_blocked) {
   BlockedQueue blocked(kMaxQueuedCount + 2, std::chrono::milliseconds(1));
   EXPECT_EQ(blocked.start_waiting().wait_for(std::chrono::minutes(1)), std::future_status::ready);
+}
+
+TEST(ApplyQueue, runs_later_tasks_beside_a_blocked_one) {
+  std::promise<void> finished;
+  BlockedQueue blocked(0, std::chrono::milliseconds(1));
+  blocked.queue.submit([] {});
+  blocked.queue.submit([&] { finished.set_value(); });
+  EXPECT_EQ(finished.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
+}
+
+TEST(ApplyQueue, leaves_the_spare_thread_idle_until_the_stall_timeout) {
+  const BlockedQueue blocked(1, kUnreachableTimeout);
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  EXPECT_EQ(blocked.queue.get_started_count(), 1);
+}
+
+TEST(ApplyQueue, reports_a_task_that_computes_but_none_that_is_blocked) {
+  std::atomic<bool> is_finished = false;
+  BlockedQueue blocked(0, std::chrono::milliseconds(1));
+  const uint64_t task_number = blocked.queue.submit([&] {
+    while (!is_finished) {
+    }
+  });
+  for (size_t report_count = 0; report_count < 2;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    for (const uint64_t number : blocked.queue.poll_computing_tasks()) {
+      EXPECT_EQ(number, task_number);
+      ++report_count;
+    }
+  }
+  is_finished = true;
 }
 
 TEST(ApplyQueue, runs_below_the_priority_of_searches) {
