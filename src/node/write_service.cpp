@@ -3,6 +3,7 @@
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "common/passages/document_id.h"
+#include "membership/node_resources.h"
 #include "node/split_service.h"
 #include "replication/batch_compression.h"
 #include "replication/batch_passages.h"
@@ -159,7 +160,11 @@ void WriteService::finish_window_write(ShardId shard, TicketNumber ticket, bool 
 
 void WriteService::decide_ticket_requests() {
   if (const proto::NodeResources resources = host_.get_resources(); resources.disk_size_bytes() != 0) {
-    window_.set_free_bytes(std::min(resources.disk_free_bytes(), resources.memory_free_bytes()));
+    // With less, the node counts as full. Its shards then refuse writes, or do not depend on it.
+    const uint64_t min_disk_bytes = compute_disk_reserve_bytes(resources.disk_size_bytes());
+    const uint64_t min_memory_bytes = compute_memory_reserve_bytes(resources) / 2;
+    window_.set_free_bytes(std::min(std::max(resources.disk_free_bytes(), min_disk_bytes),
+                                    std::max(resources.memory_free_bytes(), min_memory_bytes)));
   }
   window_.decide_requests(Clock::now());
   bulk_admission_.set_unsent_bytes(window_.get_waiting_bytes());

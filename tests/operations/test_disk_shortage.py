@@ -1,10 +1,13 @@
 """Work that does not fit on a node's disk or in its memory is refused or waits, and the node stays in service."""
 
+import contextlib
 import errno
 import itertools
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from support.client import Client
 from support.disk_faults import DiskFaults
 from support.preload import preload_library
 from support.recovery import assert_passage_ids, write_passages
@@ -52,6 +55,26 @@ def test_full_node_refuses_growth_but_deletes_and_restarts(start_cluster, other_
     wait_until(lambda: send_put(cluster).status == 200, "a put succeeds")
     cluster.wait_for_state(lambda state: state.get("shortages") == [], "nothing waits")
     assert "taking all replicas out" not in cluster.read_log("node-0")
+
+
+def test_full_primary_takes_a_load_while_its_peers_have_room(start_cluster):
+    cluster = start_cluster(shards=1, nodes=3, gateways=1, controllers=1)
+    batch_count = 24
+
+    def send_batch(batch):
+        passages = [{"id": f"p{batch}-{index}", "text": "The rent is due. " * 100} for index in range(20)]
+        return Client(cluster.urls[0]).send_bulk(passages).parse_json().get("errors")
+
+    with contextlib.ExitStack() as stack:
+        # Each restart can move the primary role.
+        faults = {name: stack.enter_context(DiskFaults(cluster, name)) for name in cluster.list_names("node")}
+        replicas = cluster.client.get_cluster_state()["shards"][0]["replicas"]
+        primary = next(replica["node"] for replica in replicas if replica["primary"])
+        fill_disk(faults[primary])
+        wait_for_shortage(cluster, f"the disk of {primary} is full")
+        # At one batch a second, most of them would time out.
+        with ThreadPoolExecutor(batch_count) as executor:
+            assert list(executor.map(send_batch, range(batch_count))) == [[]] * batch_count
 
 
 def test_replica_waits_for_a_disk_with_room(start_cluster):
