@@ -29,3 +29,7 @@ Cells such as `5%` and `1 May 2024` now show an apostrophe, and are text. The na
 
 `test_calc_shows_each_cell_as_it_is` opens the export in Calc. `test_cells_stay_text`, `test_python_writes_the_same_file_as_the_command` and
 `test_export_keeps_cells_as_text` check the three writers against one list.
+
+## A later find
+
+An independent tester (a model) saw Calc convert numbers and dates with U+00A0 or U+202F. All three writers now test a cell with those characters as spaces, and the list of cells has four such values.

@@ -68,8 +68,10 @@ std::string format_cell(const json::value& value) {
   if (text.empty() || (is_json_number(value) && !is_rounded_number(text))) {
     return text;
   }
-  const bool is_marked =
-      is_formula(text) || is_changed_as_number(text) || (value.is_string() && is_boolean_name(text));
+  // A spreadsheet reads a no-break space like a space.
+  const std::string spaced_text = absl::StrReplaceAll(text, {{"\u00a0", " "}, {"\u202f", " "}});
+  const bool is_marked = is_formula(spaced_text) || is_changed_as_number(spaced_text) ||
+                         (value.is_string() && is_boolean_name(spaced_text));
   return fmt::format("\"{}{}\"", is_marked ? "'" : "", absl::StrReplaceAll(text, {{"\"", "\"\""}}));
 }
 

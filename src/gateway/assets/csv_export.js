@@ -22,8 +22,10 @@ function formatCell(value) {
   }
   const { read: length } = new TextEncoder().encodeInto(text, cellBuffer);
   text = length < text.length ? `${text.slice(0, length)}...` : text;
-  const isUnsafe = FORMULA_PATTERN.test(text) || (NUMBER_PATTERN.test(text) && !UNCHANGED_NUMBER_PATTERN.test(text))
-    || (typeof value === "string" && /^(?:true|false)$/i.test(text.trim()));
+  // A spreadsheet reads a no-break space like a space.
+  const spacedText = text.replace(/[\u00a0\u202f]/g, " ");
+  const isUnsafe = FORMULA_PATTERN.test(spacedText) || (NUMBER_PATTERN.test(spacedText) && !UNCHANGED_NUMBER_PATTERN.test(spacedText))
+    || (typeof value === "string" && /^(?:true|false)$/i.test(spacedText.trim()));
   return `"${isUnsafe ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
 

@@ -35,10 +35,12 @@ def format_cell(value: object) -> str:
         return text
     if len(text.encode()) > MAX_CELL_BYTES:
         text = text.encode()[:MAX_CELL_BYTES].decode(errors="ignore") + "..."
+    # A spreadsheet reads a no-break space like a space.
+    spaced_text = text.replace("\u00a0", " ").replace("\u202f", " ")
     if (
-        FORMULA_PATTERN.match(text)
-        or (NUMBER_PATTERN.fullmatch(text) and not UNCHANGED_NUMBER_PATTERN.fullmatch(text))
-        or (isinstance(value, str) and text.strip().lower() in ("true", "false"))
+        FORMULA_PATTERN.match(spaced_text)
+        or (NUMBER_PATTERN.fullmatch(spaced_text) and not UNCHANGED_NUMBER_PATTERN.fullmatch(spaced_text))
+        or (isinstance(value, str) and spaced_text.strip().lower() in ("true", "false"))
     ):
         text = "'" + text
     return '"' + text.replace('"', '""') + '"'
