@@ -16,7 +16,7 @@ A document's digest was taken at the first click, and only contexts compared it.
 ## Fix
 
 Before a page shows hits, it reads each from its document, which gives the digest of that version. Every later read of the document must have it. If the first read fails, as under
-a rate limit, the document's next use confirms the hits instead: the page then shows one version, which may be a later one with the same hits. A digest in each hit would
+a rate limit, the document's next use confirms the hits instead. A digest in each hit would
 save the reads, but changes the search protocol.
 
 "More like this" keeps the text in memory and its hash in the link. An export compares its rows with those on display. Each re-ranked page searches again.
@@ -28,3 +28,8 @@ One read of a document for each hit, which counts toward a key's `max_rate` and 
 ## Tests
 
 `tests/dashboard/test_changes_under_pages.py`.
+
+## A later find
+
+An independent tester (a model) saw old metadata above an amended context in 7 of 10 hits, with a key that has `max_rate`. A hit was confirmed by its text, so a later version with the same text passed.
+It is now confirmed by its `version`. `test_context_shows_no_later_version_after_a_refused_first_read` shows that.

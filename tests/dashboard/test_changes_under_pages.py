@@ -69,6 +69,21 @@ def test_context_shows_no_later_version_than_the_hits(browser, cluster, path):
     wait_for_text(browser, ".neighbor", "The rent is high.")
 
 
+def test_context_shows_no_later_version_after_a_refused_first_read(browser, cluster):
+    write_contracts(cluster.client, {"cure": ["The cure is prompt.", "The rent is low."]}, status="signed")
+    browser.get(f"{cluster.urls[0]}/search")
+    intercept_requests(
+        browser,
+        "v1/document?id=cure&start=0&limit=1",
+        "(fetch = send, Promise.resolve(new Response('{}', {status: 429})))",
+    )
+    browser.execute_script("location.hash = 'match=cure'")
+    wait_for_count(browser, "#hits > li", 1)
+    write_contracts(cluster.client, {"cure": ["The cure is prompt.", "The rent is high."]}, status="draft")
+    press_button(browser, "Show context")
+    wait_for_texts(browser, ".neighbors + button", [CHANGED])
+
+
 def test_more_results_show_no_later_version_than_a_context(browser, cluster):
     texts = [f"The tariff {index} applies." for index in range(15)]
     write_contracts(cluster.client, {"tariff": [*texts, "The fee is low."]})
