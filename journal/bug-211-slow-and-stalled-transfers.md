@@ -35,3 +35,9 @@ A large body may wait for slow ones, where it got a 429 or their memory before. 
 ## Tests
 
 `test_slow_uploads_take_turns` and `test_stalled_readers_leave_room_for_a_new_client` in `tests/api/test_gateway_limits.py`.
+
+## A later find
+
+An independent tester (a model) saw steady readers of 400 and 600 KiB/s closed as stalled beside really stalled ones. Linux wakes a writer only when a third of its send buffer of 4 MiB is free.
+HTTP sockets now have a `TCP_NOTSENT_LOWAT` of 256 KiB, and those readers got their whole 12 MB. The cost is that the unread rest of a large response stays in the gateway's budget instead of the kernel.
+`test_kernel_does_not_hide_the_progress_of_a_slow_reader` found 4.1 MB queued before the fix.

@@ -24,6 +24,8 @@ constexpr size_t kFastTransferBytesPerSecond = size_t{512} << 10;
 constexpr std::chrono::seconds kUploadQueueTimeout{60};
 // The completion of each part shows that the client still reads.
 constexpr size_t kResponsePartBytes = size_t{128} << 10;
+// Without it, Linux accepts the next part only once a third of a send buffer of 4 MiB is free.
+constexpr int kMaxUnsentBytes = 2 * kResponsePartBytes;
 // Reserved before a handler runs, so that no work starts while unread responses fill the budget.
 constexpr size_t kMinResponseBytes = 1024;
 constexpr size_t kMaxEarlyBodyBytes = size_t{64} << 10;
@@ -45,6 +47,7 @@ HttpSession::HttpSession(const std::shared_ptr<const HttpService>& service, std:
       slow_request_memory_(service->slow_request_budget),
       slow_response_memory_(service->slow_response_budget) {
   stream_->disable_send_timeout();
+  stream_->limit_unsent_bytes(kMaxUnsentBytes);
 }
 
 Task<void> HttpSession::serve_requests() {

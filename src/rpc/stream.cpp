@@ -116,6 +116,11 @@ class SocketStream final : public Stream {
                sizeof(timeout_ms));
   }
 
+  void limit_unsent_bytes(int byte_count) override {
+    setsockopt(socket_.lowest_layer().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &byte_count,
+               sizeof(byte_count));
+  }
+
   bool has_peer_closed() const override {
     const MutexLock lock(descriptor_mutex_);
     pollfd request{.fd = descriptor_, .events = POLLRDHUP};

@@ -31,6 +31,8 @@ class Stream {
 
   // Lets the peer pause its reads for any time. The caller then needs timeouts of its own for a dead peer.
   virtual void disable_send_timeout() = 0;
+  // Limits the unsent bytes in the kernel, so that a write ends only when the peer has made progress.
+  virtual void limit_unsent_bytes(int byte_count) = 0;
 
   // These two query the kernel, and are thread-safe.
   virtual bool has_peer_closed() const = 0;

@@ -2,10 +2,12 @@
 
 import contextlib
 import json
+import re
 import resource
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -76,6 +78,24 @@ def test_slow_uploads_take_turns(connect):
     connections = [connect() for _ in range(12)]  # Their bodies exceed the budget of 384 MiB.
     with ThreadPoolExecutor(len(connections)) as executor:
         assert set(executor.map(upload_slowly, connections)) == {200}
+
+
+def test_kernel_does_not_hide_the_progress_of_a_slow_reader(cluster):
+    cluster.client.load_passages([{"id": f"p{index}", "text": "Rent is due. " * 800} for index in range(800)])
+    body = json.dumps({"query": "rent", "k": 800, "timeout_ms": 10_000}).encode()
+    address = urlsplit(cluster.urls[0])
+    with socket.socket() as reader:
+        reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+        reader.settimeout(60)
+        reader.connect((address.hostname, address.port))
+        reader.sendall(format_head("POST /v1/search", f"Content-Length: {len(body)}") + body)
+        assert read_status(reader) == 200
+        ports = rf":{address.port:04X} \w+:{reader.getsockname()[1]:04X}"
+        for _ in range(20):
+            assert reader.recv(65536)
+            time.sleep(0.01)
+            queued_bytes = int(re.search(rf"{ports} 01 (\w+):", Path("/proc/net/tcp").read_text())[1], 16)
+            assert queued_bytes < MEBIBYTE
 
 
 def test_stalled_readers_leave_room_for_a_new_client(cluster):
