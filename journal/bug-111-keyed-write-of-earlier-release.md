@@ -41,3 +41,8 @@ A new cluster pays nothing. A migrated one pays on each keyed write, since nothi
 `test_retry_of_a_keyed_write_of_the_release_revives_no_passage` in `tests/compatibility/test_migration.py`.
 
 `test_retry_of_a_keyed_write_revives_no_passage_after_an_outage` pauses the nodes during the read of the record, and is expected to fail.
+
+## A later find
+
+An independent tester (a model) retried 188 kinds of request of the real 0.2.0, and three applied again. That release stored no record for a group of document lines without a valid one, and tested the types of a reply's members.
+The gateway now follows both rules, and none of the 188 applies again. `LegacyRequestIdsTest` pins the two IDs. They are this build's output, and differed before the fix.

@@ -16,6 +16,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr size_t kLegacyMaxValueCount = 65536;
+constexpr size_t kLegacyMaxGroupLineCount = 500;
+constexpr size_t kLegacyFullGroupBytes = size_t{8} << 20;
 // It held the records of document requests and of changes by filter.
 constexpr ShardId kLegacyLockShard{0};
 
@@ -50,10 +52,23 @@ bool has_only_legacy_reply_fields(const json::object& line) {
 // For a line with a text and has_only_legacy_reply_fields(). True for a passage of a list, a get or a search.
 bool is_whole_legacy_reply(const json::object& line) {
   const size_t extra_count = line.size() - 4;  // Beside id, text, metadata and version.
-  if (line.contains("distance") && line.contains("score")) {
-    return extra_count == 2 + line.count("copy_count") + line.count("rerank_score");
+  const auto has_integer = [&](std::string_view field) {
+    return line.contains(field) && line.at(field).is_int64();
+  };
+  const auto has_number = [&](std::string_view field) {
+    const json::value* value = line.if_contains(field);
+    return value != nullptr && is_json_scalar(*value) && !value->is_string() && !value->is_bool() &&
+           !value->is_null();
+  };
+  const json::value* space = line.if_contains("space");
+  if (has_integer("shard") && space != nullptr && space->is_string() && parse_space_id(space->get_string())) {
+    return extra_count == 2;
   }
-  return extra_count == (line.contains("shard") && line.contains("space") ? 2 : 0);
+  if (has_integer("distance") && has_number("score")) {
+    return extra_count ==
+           size_t{2} + (has_integer("copy_count") ? 1 : 0) + (has_number("rerank_score") ? 1 : 0);
+  }
+  return extra_count == 0;
 }
 
 // Returns the nested and the extra fields of a put as one JSON object, which is an empty string if it has no
@@ -191,20 +206,37 @@ LegacyRecordKey identify_legacy_bulk(const WriteOrigin& origin, const ShardMap& 
 
 LegacyRecordKey identify_legacy_documents(const WriteOrigin& origin, std::string_view body) {
   std::string digest;
+  // Of the first group with a valid line. Earlier ones had no record.
+  size_t first_line_index = 0;
+  size_t line_count = 0;
+  size_t group_bytes = 0;
+  bool has_valid_line = false;
   std::ignore = visit_buffer_lines(body, [&](const InputLine& input) {
-    const auto parse_values = [&](const DateOrderRules& rules) {
+    const auto parse_line = [&](const DateOrderRules& rules) {
       return parse_passage_line(
-                 input.text,
-                 {.max_text_bytes = kMaxDocumentBytes, .date_order = rules, .allows_id_list = true})
-          .map([](PassageLine line) { return std::move(line.passage.metadata); });
+          input.text, {.max_text_bytes = kMaxDocumentBytes, .date_order = rules, .allows_id_list = true});
     };
-    extend_digest(
-        digest, canonicalize_json(input.text) + describe_date_order_effect(origin.date_order, parse_values));
+    const auto parse_values = [&](const DateOrderRules& rules) {
+      return parse_line(rules).map([](PassageLine line) { return std::move(line.passage.metadata); });
+    };
+    const std::string canonical_text = canonicalize_json(input.text);
+    extend_digest(digest, canonical_text + describe_date_order_effect(origin.date_order, parse_values));
+    if (!has_valid_line) {
+      if (line_count == kLegacyMaxGroupLineCount || group_bytes >= kLegacyFullGroupBytes) {
+        first_line_index += std::exchange(line_count, 0);
+        group_bytes = 0;
+      }
+      ++line_count;
+      group_bytes += canonical_text.size();
+      const Result<PassageLine> line = parse_line(origin.date_order);
+      has_valid_line = line && (line->is_delete || !is_blank(remove_byte_order_mark(line->passage.text)));
+    }
     return Status();
   });
   // Each group of lines had a record, whose ID included the index of its first line.
   const std::string first_group_id =
-      compute_sha256(compute_legacy_change_id(origin, "documents", digest) + "0").substr(0, kRequestIdBytes);
+      compute_sha256(compute_legacy_change_id(origin, "documents", digest) + std::to_string(first_line_index))
+          .substr(0, kRequestIdBytes);
   return {first_group_id, {kLegacyLockShard}};
 }
 
