@@ -36,12 +36,13 @@ struct BackupService::Upload {
 
   const KeyReplica& keys;
   proto::BackupShardRequest request;
-  std::atomic<TimePoint> last_request_time;
   mutable Mutex mutex;
   std::string key_name GUARDED_BY(mutex);  // Of the last request, since another key may continue the backup.
   // Used on the loop's thread.
   std::optional<Result<std::string>> index_name;  // Unset while it runs.
   TimePoint start_time;
+  TimePoint last_request_time;
+  std::stop_source stop_source;  // Of the running attempt.
   int late_failure_count = 0;
   bool is_result_sent = false;
   std::vector<Responder<proto::BackupShardResponse>> responders;
@@ -94,7 +95,7 @@ struct BackupService::Upload {
     DRIFTLESS_RETURN_IF_ERROR(
         request.base_index_name().empty() ? Status() : backup.load_base(request.base_index_name()));
     DRIFTLESS_RETURN_IF_ERROR(visit_shard_documents(**view, [&](BackupDocument document) -> Status {
-      if (stop.stop_requested() || Clock::now() > last_request_time.load() + kAbandonmentTimeout) {
+      if (stop.stop_requested()) {
         return make_error(ErrorCode::kUnavailable,
                           "the node is stopping, or nobody has continued the backup for {} s",
                           kAbandonmentTimeout.count());
@@ -173,13 +174,16 @@ void BackupService::handle_shard_request(const proto::BackupShardRequest& reques
 }
 
 void BackupService::schedule_expiry(const UploadKey& key) {
-  loop_.post_after(kAbandonmentTimeout, [this, key] {
-    const Upload& upload = *uploads_.at(key);
-    if (upload.index_name && Clock::now() > upload.last_request_time.load() + kAbandonmentTimeout) {
-      uploads_.erase(key);
-    } else {
-      schedule_expiry(key);
+  loop_.post_after(kReplyDelay, [this, key] {
+    Upload& upload = *uploads_.at(key);
+    if (Clock::now() > upload.last_request_time + kAbandonmentTimeout) {
+      if (upload.index_name) {
+        uploads_.erase(key);
+        return;
+      }
+      upload.stop_source.request_stop();
     }
+    schedule_expiry(key);
   });
 }
 
@@ -187,6 +191,7 @@ void BackupService::start_upload(const UploadPointer& upload) {
   upload->index_name.reset();
   upload->is_result_sent = false;
   upload->start_time = Clock::now();
+  upload->stop_source = std::stop_source();
   const uint32_t shard = upload->request.shard();
   ReplicaDriver* driver = host_.find_replica(ShardId{shard});
   if (driver == nullptr) {
@@ -208,8 +213,10 @@ void BackupService::start_upload(const UploadPointer& upload) {
       finish_upload(upload, tl::unexpected(data.error()));
       return;
     }
-    upload_pool_.submit([this, upload, data = std::move(*data), on_packs = std::move(on_packs)]() mutable {
-      on_packs(upload->upload_packs(*data, stop_source_.get_token()));
+    upload_pool_.submit([this, upload, stop_source = upload->stop_source, data = std::move(*data),
+                         on_packs = std::move(on_packs)]() mutable {
+      const std::stop_callback on_stop(stop_source_.get_token(), [&] { stop_source.request_stop(); });
+      on_packs(upload->upload_packs(*data, stop_source.get_token()));
     });
   });
 }
