@@ -55,7 +55,6 @@ Result<proto::WallRecord> parse_wall_members(const json::value& definition) {
   DRIFTLESS_RETURN_IF_ERROR(validate_record_name(members["name"]));
   proto::WallRecord wall;
   wall.set_format_version(kWallFormatVersion);
-  wall.set_name(std::string(members["name"].get_string()));
   wall.set_is_allow_only(!members["allow_only"].is_null());
   if (wall.is_allow_only() != members["deny"].is_null()) {
     return make_error(ErrorCode::kInvalidArgument, "a wall needs either allow_only or deny, got {}",
@@ -70,10 +69,12 @@ Result<proto::WallRecord> parse_wall_members(const json::value& definition) {
                       abbreviate_json(members["filter"]));
   }
   wall.set_filter(format_json(members["filter"]));
+  // The name does not count, since a load and a restore store copies under longer ones.
   if (wall.ByteSizeLong() > kMaxWallDefinitionBytes) {
     return make_error(ErrorCode::kTooLarge, "the wall has {} bytes, the limit is {}", wall.ByteSizeLong(),
                       kMaxWallDefinitionBytes);
   }
+  wall.set_name(std::string(members["name"].get_string()));
   return wall;
 }
 

@@ -1,7 +1,13 @@
 """A restore names what it cannot use in the repository or the target, and leaves the target open."""
 
+import bisect
+import contextlib
+import subprocess
+
 import pytest
+from support.binary import run_driftless
 from support.keys import connect, create_admin_key
+from support.waiting import wait_until
 from support.walls import create_key, put_wall
 
 
@@ -88,3 +94,72 @@ def test_declaration_that_a_wall_of_the_target_pins_leaves_it_open(start_small_c
     admin.send_request("DELETE", "/v1/walls/conflict").expect_json()
     target.run_command(*command)
     assert admin.count_passages() == 1
+
+
+def test_filter_is_checked_with_the_declarations_of_the_target(start_small_cluster, directory_repository):
+    source, target = start_small_cluster(), start_small_cluster()
+    for year in (2022, 2024):
+        source.client.put_passage(f"p{year}", "Rent.", {"year": year, "signed": f"01/03/{year}"})
+    directory_repository.create_backup(source)
+    target.client.declare_field("year", "keyword")
+    target.run_command("schema", "set", "signed", "--type", "date", "--format", "dmy")
+    result = directory_repository.run_command(target, "restore", "--filter", "year>=2023", check=False)
+    assert result.returncode == 1 and "keyword" in result.stderr and target.client.count_passages() == 0
+    directory_repository.run_command(target, "restore", "--filter", "signed>=2023-01-01")
+    assert target.client.count_passages() == 1 and target.client.get_passage("p2024")
+
+
+def test_keys_follow_a_filtered_restore_whose_wall_denies_the_operator(
+    start_small_cluster, directory_repository
+):
+    source, target = start_small_cluster(), start_small_cluster()
+    source.client.put_passage("lease", "Rent.", {"client": "acme"})
+    secret = create_admin_key(source.client, "root")
+    reader = connect(target, create_key(connect(source, secret), "bob"))
+    put_wall(connect(source, secret), "operators", {"client": "acme"}, deny=["key:operator"])
+    directory_repository.create_backup(source, "--api-key", secret)
+    command = ["restore", "--filter", "client=acme", "--api-key", create_admin_key(target.client, "operator")]
+    assert "--merge --revive-keys" in directory_repository.run_command(target, *command).stderr
+    directory_repository.run_command(target, *command, "--merge", "--revive-keys")
+    assert reader.count_passages() == 1
+
+
+def test_backup_restores_after_a_wall_of_the_largest_size_has_changed(
+    start_small_cluster, directory_repository
+):
+    source, target = start_small_cluster(), start_small_cluster()
+    source.client.put_passage("lease", "Rent.", {"m": 1})
+    secret = create_admin_key(source.client, "root")
+    admin = connect(source, secret)
+    principals = [f"user:{index:020}" for index in range(10_000)]
+
+    def is_refused(count):
+        wall = {"filter": {"m": 1}, "deny": principals[:count]}
+        return admin.send_request("PUT", "/v1/walls/w", wall).status == 413
+
+    max_count = bisect.bisect_left(range(len(principals)), True, key=is_refused) - 1
+    backup_ids = []
+    for count in (max_count, max_count - 1):
+        assert not is_refused(count)
+        backup_ids.append(directory_repository.create_backup(source, "--api-key", secret)["backup"])
+    directory_repository.run_command(target, "restore", "--backup", backup_ids[0], "--api-key", secret)
+    assert connect(target, secret).count_passages() == 1
+
+
+def test_restore_of_another_model_waits_for_a_controller(start_small_cluster, directory_repository, tmp_path):
+    run_driftless("model", "create", "--seed", 5, "--output", tmp_path / "other.model")
+    source, target = start_small_cluster(), start_small_cluster()
+    source.run_command("space", "upgrade", "--model", tmp_path / "other.model", "--wait")
+    source.client.put_passage("lease", "Rent.")
+    directory_repository.create_backup(source)
+    target.kill_processes("controller-0")
+    with directory_repository.start_command(target, "restore") as command:
+        wait_until(
+            lambda: target.client.send_request("POST", "/v1/count", {}).status == 503, "the target closes"
+        )
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            command.wait(2)
+        target.start_processes("controller-0")
+        output = command.communicate(timeout=120)[0]
+    assert command.returncode == 0, output
+    assert target.client.count_passages() == 1

@@ -75,6 +75,20 @@ tl::unexpected<Error> make_unfinished_error(const Error& cause) {
                     cause.message);
 }
 
+// Only a controller knows the splits, so this waits for one if the model has to change.
+Result<bool> has_blocking_split(GatewayClient& client, const RestoreSource& source) {
+  const Result<boost::json::object> state = fetch_cluster_state(client);
+  DRIFTLESS_RETURN_IF_ERROR(state);
+  bool has_split = false;
+  if (state->at("space").as_string() != source.space) {
+    DRIFTLESS_RETURN_IF_ERROR(wait_for_state(client, [&](const boost::json::object& current) -> Result<bool> {
+      has_split = !current.at("split").is_null();
+      return true;
+    }));
+  }
+  return has_split;
+}
+
 // Like close_cluster. An upgrade of the model waits for a split, which cannot finish in a closed cluster, so
 // the cluster is opened for the duration of such a split.
 Result<BeginReply> begin_attempt(GatewayClient& client, const RestoreSource& source, uint64_t attempt_id,
@@ -84,9 +98,11 @@ Result<BeginReply> begin_attempt(GatewayClient& client, const RestoreSource& sou
     if (!reply || reply->is_finished) {
       return reply;
     }
-    const Result<boost::json::object> state = fetch_cluster_state(client);
-    DRIFTLESS_RETURN_IF_ERROR(state);
-    if (state->at("space").as_string() == source.space || state->at("split").is_null()) {
+    const Result<bool> has_split = has_blocking_split(client, source);
+    if (!has_split) {
+      return make_unfinished_error(has_split.error());
+    }
+    if (!*has_split) {
       return reply;
     }
     DRIFTLESS_RETURN_IF_ERROR(cancel_attempt(client, attempt_id));
@@ -184,7 +200,11 @@ Status restore_empty_cluster(const RestoreOptions& options, const RestoreSource&
                          : "");
   }
   DRIFTLESS_RETURN_IF_ERROR(installer->check_keys_installable(keys->list));
-  DRIFTLESS_RETURN_IF_ERROR(source.check_filter ? source.check_filter(installer->get_client()) : Status());
+  // The walls of the resumed restore may exclude the key. Its first attempt has checked the filter.
+  if (Status status = source.check_filter ? source.check_filter(installer->get_client()) : Status();
+      !status && !(options.is_merge && status.error().code == ErrorCode::kForbidden)) {
+    return status;
+  }
   const Result<BeginReply> reply =
       begin_attempt(installer->get_client(), source, attempt_id, options.is_merge);
   DRIFTLESS_RETURN_IF_ERROR(reply);

@@ -1,11 +1,14 @@
 #include "gateway/backup/pack_steps.h"
 
+#include <ranges>
+
 #include "backup/catalog.h"
 #include "backup/restore_batches.h"
 #include "common/json.h"
 #include "gateway/backup/missing_passages.h"
 #include "gateway/backup/restore_steps.h"
 #include "gateway/schema/field_existence.h"
+#include "gateway/schema/schema_access.h"
 #include "gateway/selection/shard_selection.h"
 #include "schema/schema_export.h"
 #include "security/backup_keys.h"
@@ -239,6 +242,14 @@ Status check_backup_settings(ObjectStore& store, const proto::BackupManifestObje
   return read_backup_model(store, manifest).map([](const std::string& /*bytes*/) {});
 }
 
+// Returns the declarations that the cluster has during a restore of the backup.
+SchemaPointer merge_schemas(const Schema& backup_schema, const Schema& cluster_schema) {
+  auto declarations = backup_schema.get_declarations();
+  declarations.insert(cluster_schema.get_declarations().begin(), cluster_schema.get_declarations().end());
+  const auto values = std::views::values(declarations);
+  return std::make_shared<const Schema>(0, std::vector(values.begin(), values.end()));
+}
+
 // Fails with kInvalidArgument if an undeclared field of the filter is unknown to the backup, and in a live
 // cluster to that too.
 Task<Status> check_filter_fields(const RepositoryAccess& access, const ApiRequest& request,
@@ -278,6 +289,13 @@ Task<Status> check_filter_fields(const RepositoryAccess& access, const ApiReques
 
 Task<Result<json::object>> run_pack_step(const RepositoryAccess& access, const ApiRequest& request,
                                          PackStep step) {
+  Result<SchemaPointer> cluster_schema = nullptr;
+  if (!step.unbound_filter.is_null()) {
+    cluster_schema = co_await read_schema(access.context);
+  }
+  if (!cluster_schema) {
+    co_return tl::unexpected(cluster_schema.error());
+  }
   SchemaPointer backup_schema;
   const auto prepare_step = [&](const proto::BackupManifestObject& manifest) -> Status {
     Result<Schema> schema = parse_schema(manifest.settings().schema());
@@ -287,7 +305,7 @@ Task<Result<json::object>> run_pack_step(const RepositoryAccess& access, const A
       const bool is_first_check = step.purpose == proto::BackupPackRequest::VERIFY && !step.cursor;
       return is_first_check ? check_backup_settings(access.store, manifest) : Status();
     }
-    FilterBinder binder(backup_schema);
+    FilterBinder binder(merge_schemas(*backup_schema, **cluster_schema));
     return binder.bind_filter(step.unbound_filter).map([&](std::string filter) {
       step.filter = std::move(filter);
       step.undeclared_fields = binder.get_undeclared_fields();

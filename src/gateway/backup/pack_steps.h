@@ -16,7 +16,7 @@ struct PackStep {
   proto::BackupPackRequest::Purpose purpose = proto::BackupPackRequest::VERIFY;
   std::string filter;
   std::vector<UndeclaredField> undeclared_fields;  // Of filter.
-  // For VERIFY instead of those two, or null. The backup's schema binds it.
+  // For VERIFY instead of those two, or null. It is bound as a restore into this cluster would bind it.
   boost::json::value unbound_filter;
   // Counts the packs in the order of list_pack_positions(). Without it, the step begins with the first pack,
   // or where a full restore was interrupted. See PackCursor for values beyond the pack count.
