@@ -25,3 +25,7 @@ sync has rewritten it, and a document that is hidden from the loading key is not
 ## Tests
 
 In `tests/cli`: `test_copy_from_another_source_is_not_stored_outside_a_later_wall` and `test_copy_of_a_remaining_file_gets_only_its_later_wall`.
+
+## What stays open
+
+Two testers saw a copy of a walled `X.pdf` stored open after `X.pdf.txt` had amended its document. The document records only the bytes that were read. Recording the skipped file's bytes too was not attempted.
