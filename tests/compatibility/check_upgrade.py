@@ -84,8 +84,13 @@ def check_upgrade(arguments, directory):
             start = time.monotonic()
             expected = ExpectedContents(store_contents(cluster.client, arguments.passages))
             report["load_s"] = round(time.monotonic() - start, 2)
-            if arguments.restore:
-                cluster.run_command("backup", directory / "backup")
+            # Release 0.3.0 added repositories and the routing by document.
+            has_repositories = "--repository" in binary.run_driftless("backup", "--help").stdout
+            locations = [[directory / "backup"]]
+            if has_repositories:
+                locations.append(["--repository", directory / "repository"])
+            for location in locations if arguments.restore else ():
+                cluster.run_command("backup", *location)
             cluster.kill_processes(*cluster.list_names("node"))
             cluster.stop_all()
         report["megabytes_before"] = measure_node_megabytes(cluster)
@@ -106,12 +111,12 @@ def check_upgrade(arguments, directory):
         report["reads"] = summarize_reads(reads)
         expected.check_passages(cluster.client)
         assert cluster.client.get_cluster_state()["passage_count"] == len(expected.contents)
-        expected.check_versions(cluster.client, arguments.shards)
+        expected.check_versions(cluster.client, arguments.shards, has_migrated=not has_repositories)
         time.sleep(arguments.settle_s)
         report["megabytes_after"] = measure_node_megabytes(cluster)
-    if arguments.restore:
-        with Cluster(directory / "restored", arguments.base_port, **options) as cluster:
-            cluster.run_command("restore", directory / "backup")
+    for index, location in enumerate(locations if arguments.restore else ()):
+        with Cluster(directory / f"restored-{index}", arguments.base_port, **options) as cluster:
+            cluster.run_command("restore", *location)
             expected.check_passages(cluster.client)
     return report
 

@@ -125,16 +125,18 @@ class ExpectedContents:
         for query, hits in self.stored["hits"].items():
             assert list_hits(client.search(query, allow_partial=False)) == hits
 
-    def check_versions(self, client, shard_count):
+    def check_versions(self, client, shard_count, has_migrated=True):
         """Only a passage that has changed its shard has a new version, and no version is issued again."""
         last_version = max((self.stored["versions"] | self.stored["deleted_versions"]).values())
         for passage_id, version in self.stored["versions"].items():
             passage = client.get_passage(passage_id)
             assert passage["shard"] == compute_shard(passage_id, shard_count)
-            has_moved = passage["shard"] != compute_key_shard(passage_id, shard_count)
+            has_moved = has_migrated and passage["shard"] != compute_key_shard(passage_id, shard_count)
             assert passage["version"] > last_version if has_moved else passage["version"] == version
-        for passage_id in self.stored["deleted_versions"]:
-            assert client.put_passage(passage_id, "Again.", headers={"Wall-Removal": "allow"}) > last_version
+        for passage_id, deleted_version in self.stored["deleted_versions"].items():
+            version = client.put_passage(passage_id, "Again.", headers={"Wall-Removal": "allow"})
+            # Each shard counts its own versions, and only a migration raises them all.
+            assert version > (last_version if has_migrated else deleted_version)
             client.delete_passage(passage_id)
 
 
