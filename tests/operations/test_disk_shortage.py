@@ -77,6 +77,19 @@ def test_full_primary_takes_a_load_while_its_peers_have_room(start_cluster):
             assert list(executor.map(send_batch, range(batch_count))) == [[]] * batch_count
 
 
+def test_status_names_the_full_disk_of_a_dead_node(start_cluster):
+    cluster = start_cluster(shards=1, nodes=3, gateways=1, controllers=1)
+    with DiskFaults(cluster, "node-2") as faults:
+        fill_disk(faults)
+        wait_for_shortage(cluster, "the disk of node-2 is full")
+        cluster.kill_processes("node-2")
+        wait_until(
+            lambda: "node-2 is dead" in cluster.run_command("status", check=False).stdout, "node-2 is dead"
+        )
+        assert send_put(cluster).status == 200
+        assert "the disk of node-2 is full" in cluster.run_command("status", check=False).stdout
+
+
 def test_replica_waits_for_a_disk_with_room(start_cluster):
     cluster = start_cluster(shards=1, nodes=4, gateways=1, controllers=1)
     ids = write_passages(cluster, "old")

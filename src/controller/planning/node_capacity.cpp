@@ -305,15 +305,16 @@ std::vector<std::string> list_node_shortages(const ClusterModel& model) {
         fmt::format("{} shards refuse writes other than deletes, because nodes are full", full_shard_count));
   }
   for (const auto& [name, state] : model.members) {
-    if (!has_resources(state)) {
-      continue;
-    }
     const proto::NodeResources& resources = state.resources;
+    // A node whose disk has filled up may report nothing further, because it cannot open its database.
     if (is_disk_full(resources)) {
       shortages.push_back(
           fmt::format("the disk of {} is full: {} are free, and its reserve is {}", name,
                       format_byte_size(resources.disk_free_bytes()),
                       format_byte_size(compute_disk_reserve_bytes(resources.disk_size_bytes()))));
+    }
+    if (!has_resources(state)) {
+      continue;
     }
     if (const int64_t shortage_bytes = compute_copy_shortage_bytes(model.shard_map, state);
         shortage_bytes > 0) {
