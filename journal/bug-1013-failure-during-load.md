@@ -1,6 +1,6 @@
-# Bug 1013: a failed replica during a load makes single writes time out
+# Bug 1013: a failed replica during a load made single writes time out
 
-This bug is open.
+It is open for writes of over 16 KiB.
 
 ## Found by
 
@@ -12,12 +12,18 @@ Six shards on three nodes of one core took a bulk load, while one node at a time
 
 ## Cause
 
-Not confirmed. In the controller's log, each epoch is activated within 2 s. The worst waits began when a node was paused just after another had returned from its restart. That one was admitted with up to 4 MiB of
-lag for each shard, and could not be spared. Besides, any new epoch refuses the writes that hold a ticket and are not logged yet, even under the same primary, and they then queue again.
+A returning replica was admitted with a backlog of any size. The primary trims its log once the members have stored it, and measured a member's lag only over the entries that it still had, which are 1 to 2 MiB.
+So the limit of 4 MiB never applied to a member that stores faster than it applies. Every write then waited until it had applied all that was logged since its return. Samples of the threads showed that:
+for 7 s after the admission, the returned node's apply thread was busy, and that of its peer was idle.
+
+Besides, any new epoch refuses the writes that hold a ticket and are not logged yet, even under the same primary, and they then queue again.
 
 ## Fix
 
-The [write window](bug-1003-load-evicts-healthy-replicas.md) shortens the queue, which was not enough. These are single runs of the tester's script on a busy machine:
+A member is admitted only once it has applied all entries that the primary has trimmed. That alone could keep it out for the whole load, since it applied more slowly than its peers loaded. So while only that backlog
+delays its admission, the shard takes large writes as during a [split](bug-212-load-postpones-split.md): one at a time, with pauses.
+
+These are single runs of the tester's script on a busy machine. The earlier attempts, such as the [write window](bug-1003-load-evicts-healthy-replicas.md), were not enough:
 
 | Build | Searches/s | Puts that got a 503 | Documents that got one |
 |---|---|---|---|
@@ -26,15 +32,16 @@ The [write window](bug-1003-load-evicts-healthy-replicas.md) shortens the queue,
 | | 4,000 | 0 of 179 | 1 of 23 |
 | | 1 | 8 of 275 | 3 of 34 |
 | A member with a long apply queue is not admitted | 1 | 12 of 282; 6 of 290 | 4 of 34 |
+| With a [spare apply thread](bug-209-large-deletes-share-an-entry.md) instead | 1 | 6 of 332; 0 of 336, of which the slowest took 9.9 s | 3 of 41; 2 of 48 |
+| The fix | 1 | 0 of 1,552, of which the slowest took 4.0 s | 2 of 54 |
 
-In the last run, the apply thread got only 22% to 32% of its node's core. The word index, the layouts and the packs took most of the rest. So one long task, such as a pack with the training of its dictionary, may explain the waits.
-
-Not tried: giving the apply threads more of a core during a load, admitting a replica by its node's backlog in seconds, and keeping tickets valid across successive epochs of one primary.
+The documents of that script have over 16 KiB, so they wait in the window behind the load's batches. Letting smaller writes pass there was not tried, because a stream of them would starve a load.
 
 ## Cost
 
-None yet.
+The killed node was in sync again 20 s after its restart, instead of 13 s. Until then the load runs at most at a third of one client's speed, which also holds while an evicted slow node stores the log
+but cannot apply it in time. The pauses need cluster version 2.
 
 ## Tests
 
-None. It shows only as a timeout on saturated cores.
+`ApplyBacklog.beyond_the_trimmed_log_delays_the_admission` in the simulator.

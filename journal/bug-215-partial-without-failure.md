@@ -19,7 +19,8 @@ Two refusals count as a lost majority, although the shard had one at all times.
 While the controller expects the shard to answer, such a refusal expires after 100 ms, and the replica is asked again. It then answers, or its refusal for a delay leads to a 429.
 A load also [no longer evicts replicas](bug-1003-load-evicts-healthy-replicas.md) in turn.
 
-The two machines that vanished in the full-size run of 0.3.0 remain unexplained.
+The two machines that vanished in the full-size run of 0.3.0 remain unexplained, and so do the missed heartbeats at the end of an [update on full nodes](limits-on-full-nodes.md).
+I read what a heartbeat needs. It runs on a thread of its own, and none of the locks that it takes is held across a write to the database, a flush or a compaction. So a stall of RocksDB does not explain them.
 
 ## Cost
 

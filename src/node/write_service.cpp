@@ -133,7 +133,8 @@ Result<proto::WriteTicket> WriteService::issue_ticket(const proto::WriteTicketRe
 void WriteService::queue_ticket_request(const proto::WriteTicketRequest& request,
                                         Responder<proto::WriteTicket> respond) {
   const ShardId shard{request.shard()};
-  if (const Result<ReplicaDriver*> primary = find_primary(shard); !primary) {
+  const Result<ReplicaDriver*> primary = find_primary(shard);
+  if (!primary) {
     respond(tl::unexpected(primary.error()));
     return;
   }
@@ -147,7 +148,8 @@ void WriteService::queue_ticket_request(const proto::WriteTicketRequest& request
                        .size_bytes = request.size_bytes(),
                        .deadline = Clock::now() + std::chrono::milliseconds(request.timeout_ms()),
                        .hold_duration = std::chrono::milliseconds(request.hold_ms()),
-                       .is_splitting = is_copied_to_children(host_.get_shard_map(), shard),
+                       .is_throttled = is_copied_to_children(host_.get_shard_map(), shard) ||
+                                       (*primary)->get_replica()->has_lagging_candidate(),
                        .on_decided = std::move(on_decided)});
   decide_ticket_requests();
 }

@@ -8,8 +8,9 @@ namespace {
 constexpr Duration kWindowDuration = std::chrono::seconds(1);
 // A node stores the writes of about three primaries, each up to four times until its flushes end.
 constexpr uint64_t kFreeBytesDivisor = 32;
-// A split copies about as fast as one write at a time, and so gains two thirds of that on a load.
-constexpr int kSplitPauseFactor = 2;
+// A split or a replica catches up about as fast as one write at a time, and so gains two thirds of that on a
+// load.
+constexpr int kPauseFactor = 2;
 // The gateway's timeout, less kMinRemainingTime. A shard with an older write is unavailable, and not busy.
 constexpr Duration kUnavailableAge = std::chrono::seconds(8);
 
@@ -53,7 +54,7 @@ void WriteWindow::decide_requests(TimePoint now) {
     if (const std::optional<TicketNumber> ticket = request->on_decided(
             is_admitted ? Status() : make_window_refusal(request->shard, usage.max_age, waiting_bytes_))) {
       writes_[{request->shard, *ticket}] = {request->size_bytes, now, now + request->hold_duration,
-                                            request->is_splitting};
+                                            request->is_throttled};
       usage.size_bytes += request->size_bytes;
       used_bytes += request->size_bytes;
     }
@@ -79,7 +80,7 @@ bool WriteWindow::has_node_capacity(size_t used_bytes) const {
 }
 
 bool WriteWindow::has_shard_capacity(const Request& request, const ShardUsage& usage) const {
-  if (request.is_splitting) {
+  if (request.is_throttled) {
     return usage.size_bytes == 0 && !pause_end_times_.contains(request.shard);
   }
   return (usage.size_bytes == 0 || usage.size_bytes + request.size_bytes <= kMaxShardBytes) &&
@@ -88,7 +89,7 @@ bool WriteWindow::has_shard_capacity(const Request& request, const ShardUsage& u
 
 void WriteWindow::start_write(ShardId shard, TicketNumber ticket, size_t size_bytes, TimePoint now) {
   Write& write = writes_[{shard, ticket}];
-  write = {size_bytes, now, std::nullopt, write.is_splitting};
+  write = {size_bytes, now, std::nullopt, write.is_throttled};
 }
 
 void WriteWindow::finish_write(ShardId shard, TicketNumber ticket, bool is_applied, TimePoint now) {
@@ -99,8 +100,8 @@ void WriteWindow::finish_write(ShardId shard, TicketNumber ticket, bool is_appli
   const Write& write = entry.mapped();
   applied_writes_.emplace_back(now, write.size_bytes);
   applied_bytes_ += write.size_bytes;
-  if (write.is_splitting) {
-    pause_end_times_[shard] = now + std::min(kSplitPauseFactor * (now - write.start_time), kOverdueAge);
+  if (write.is_throttled) {
+    pause_end_times_[shard] = now + std::min(kPauseFactor * (now - write.start_time), kOverdueAge);
   }
 }
 

@@ -33,8 +33,9 @@ class WriteWindow {
     TimePoint deadline;
     // For how long the ticket reserves size_bytes if its write does not arrive.
     Duration hold_duration{};
-    // The shard then has one large write at a time, and twice its duration without any.
-    bool is_splitting = false;
+    // For a split or a replica that has to catch up. The shard then has one large write at a time, and twice
+    // its duration without any.
+    bool is_throttled = false;
     // Gets the decision, and returns the ticket if it has issued one. It must not call the window.
     Callback<std::optional<TicketNumber>(Status)> on_decided;
   };
@@ -58,7 +59,7 @@ class WriteWindow {
     size_t size_bytes = 0;
     TimePoint start_time;
     std::optional<TimePoint> expiry_time;  // Unset once it has arrived.
-    bool is_splitting = false;
+    bool is_throttled = false;
   };
   struct ShardUsage {
     size_t size_bytes = 0;

@@ -260,12 +260,27 @@ bool Primary::is_stalled(const Member& member) const {
          member.apply_wait_intervals >= options_.apply_stall_intervals;
 }
 
-bool Primary::is_caught_up(const Member& member) const {
+bool Primary::is_admission_candidate(const Member& member) const {
   // The stall counters start at zero in each epoch, so a member that was evicted because it applies nothing
   // must first apply the entries of the earlier epochs.
   return !member.is_in_sync && member.durable_position >= no_op_position_ && !is_stalled(member) &&
          member.applied_position >= std::min(no_op_position_, quorum_.get_published_position()) &&
-         !member.is_installing_snapshot && member.durable_position >= log_.get_trimmed_point().position &&
+         !member.is_installing_snapshot && member.durable_position >= log_.get_trimmed_point().position;
+}
+
+// The log is trimmed once it is durable on the members, and count_bytes() omits the trimmed entries.
+bool Primary::has_apply_backlog(const Member& member) const {
+  return member.applied_position < log_.get_trimmed_point().position;
+}
+
+bool Primary::has_lagging_candidate() const {
+  return std::ranges::any_of(members_, [this](const Member& member) {
+    return is_admission_candidate(member) && has_apply_backlog(member);
+  });
+}
+
+bool Primary::is_caught_up(const Member& member) const {
+  return is_admission_candidate(member) && !has_apply_backlog(member) &&
          log_.count_bytes(member.applied_position, compute_in_sync_minimum(&Member::applied_position)) <=
              options_.max_admission_lag_bytes;
 }

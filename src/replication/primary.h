@@ -22,6 +22,8 @@ class Primary {
   void update_own_progress(LogPosition applied_position, LogPosition synced_position);
   // See Replica for these two.
   void on_own_apply_queue_advanced();
+  // See Replica::has_lagging_candidate.
+  bool has_lagging_candidate() const;
   void set_disk_low(bool is_disk_low) { is_disk_low_ = is_disk_low; }
   void on_timer();
   // Adds append requests, with only their receiver and body set.
@@ -89,6 +91,8 @@ class Primary {
   void add_request(Member& member, const LogSlice& batch, ReplicaActions& actions);
   bool is_prepared() const { return compute_replicated_position() >= no_op_position_; }
   bool is_stalled(const Member& member) const;
+  bool is_admission_candidate(const Member& member) const;
+  bool has_apply_backlog(const Member& member) const;
   bool is_caught_up(const Member& member) const;
   LogPosition compute_in_sync_minimum(LogPosition Member::*field) const;
 

@@ -125,6 +125,8 @@ class Replica::State {
                            options_.proposal_window_entry_count;
   }
 
+  bool has_lagging_candidate() const { return primary_ && primary_->has_lagging_candidate(); }
+
   Result<FenceId> start_fence(FenceWidth width) {
     if (!is_serving()) {
       return make_error(ErrorCode::kUnavailable,
@@ -544,6 +546,10 @@ Result<LogPoint> Replica::propose(std::string payload) {
 
 bool Replica::is_proposal_window_full() const {
   return state_->is_proposal_window_full();
+}
+
+bool Replica::has_lagging_candidate() const {
+  return state_->has_lagging_candidate();
 }
 
 Result<FenceId> Replica::start_fence(FenceWidth width) {

@@ -63,6 +63,9 @@ class Replica {
   // Whether a write should wait instead of being proposed. Logged entries can commit all at once, as after a
   // failover, and every read then waits until they are applied. False unless is_primary.
   bool is_proposal_window_full() const;
+  // Whether a member has the log, and its admission waits only until it has applied more of it. Large writes
+  // should then slow down, or it may never catch up. False unless is_primary.
+  bool has_lagging_candidate() const;
 
   // Call it after a read has arrived. ReplicaActions later completes or fails the fence; once it is complete,
   // reads see every entry that any replica had applied before this call. All calls between two

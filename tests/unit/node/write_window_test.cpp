@@ -18,13 +18,13 @@ class WriteWindowTest : public testing::Test {
     TimePoint start_time;
   };
 
-  void request_ticket(uint32_t shard, bool is_splitting = false, size_t size_bytes = kWindowWriteBytes) {
+  void request_ticket(uint32_t shard, bool is_throttled = false, size_t size_bytes = kWindowWriteBytes) {
     window.add_request(
         {.shard = ShardId{shard},
          .size_bytes = size_bytes,
          .deadline = now + 10s,
          .hold_duration = 250ms,
-         .is_splitting = is_splitting,
+         .is_throttled = is_throttled,
          .on_decided = [this, shard](const Status& status) -> std::optional<TicketNumber> {
            if (!status) {
              refusals.push_back(status.error().code);
@@ -52,11 +52,11 @@ class WriteWindowTest : public testing::Test {
   }
 
   // Keeps 64 requests waiting. Returns the number of finished writes, and the latency of the last.
-  std::pair<size_t, Duration> run_load(Duration duration, Duration write_cost, bool is_splitting = false) {
+  std::pair<size_t, Duration> run_load(Duration duration, Duration write_cost, bool is_throttled = false) {
     std::pair<size_t, Duration> result;
     for (const TimePoint end_time = now + duration; now < end_time; advance_time(write_cost)) {
       while (window.get_waiting_bytes() < 64 * kWindowWriteBytes) {
-        request_ticket(is_splitting ? 0 : ++request_count % 48, is_splitting);
+        request_ticket(is_throttled ? 0 : ++request_count % 48, is_throttled);
       }
       if (!unfinished.empty() && unfinished.front().start_time < now) {
         result = {result.first + 1, finish_oldest_write()};
@@ -116,7 +116,7 @@ TEST_F(WriteWindowTest, releases_the_tickets_whose_writes_do_not_arrive) {
 
 TEST_F(WriteWindowTest, gives_the_largest_write_its_shard_alone_and_in_its_turn) {
   request_ticket(0);
-  request_ticket(0, /*is_splitting=*/false, WriteWindow::kMaxShardBytes);
+  request_ticket(0, /*is_throttled=*/false, WriteWindow::kMaxShardBytes);
   request_ticket(0);
   advance_time(0s);
   EXPECT_EQ(window.get_waiting_bytes(), WriteWindow::kMaxShardBytes + kWindowWriteBytes);
@@ -126,7 +126,7 @@ TEST_F(WriteWindowTest, gives_the_largest_write_its_shard_alone_and_in_its_turn)
 }
 
 TEST_F(WriteWindowTest, leaves_two_thirds_of_the_time_to_a_split) {
-  EXPECT_NEAR(run_load(3s, 10ms, /*is_splitting=*/true).first, 100, 2);
+  EXPECT_NEAR(run_load(3s, 10ms, /*is_throttled=*/true).first, 100, 2);
 }
 
 TEST_F(WriteWindowTest, slows_down_as_the_disk_fills_but_never_stops) {
