@@ -39,6 +39,10 @@ def make_body(topic, y=650):
         (700, ["Order 7001", "Order 7002", "Order 7003"]),
         (60, ["Total $4,100 page 1", "Total $9,750 page 2", "Total $2,300 page 3"]),
         (60, ["450", "120", "730"]),
+        (60, ["Principal USD 1,000,000", "Principal USD 2,000,000", "Principal USD 3,000,000"]),
+        (60, ["Rate 1.5%", "Rate 2.5%", "Rate 3.5%"]),
+        (560, ["For Falcon 1 Limited", "For Falcon 2 Limited", "For Falcon 3 Limited"]),
+        (560, ["251", "252", "253"]),
         (60, [f"Account {'9' * 20}{digit}" for digit in "582"]),
     ],
 )

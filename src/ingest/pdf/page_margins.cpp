@@ -39,9 +39,10 @@ struct EdgeRow {
   float height = 0;
   float gap = INFINITY;  // To the next row inward, in the unit of kMinRecurringMarginGap.
   bool is_in_edge_zone = false;
+  bool is_in_outer_quarter = false;
   bool is_recurring = false;
   std::vector<bool> is_page_number;      // For each of numbers.
-  std::vector<int64_t> heading_numbers;  // Of a top row: those that a word names, as in "Unit 3".
+  std::vector<int64_t> content_numbers;  // Those that cannot be the page's own, as in "Unit 3" or "2.5%".
   bool has_number_in_word = false;       // Directly after a letter, where no page number stands.
   // These two need a line in the size of most lines of the page.
   bool continues_sentence = false;
@@ -81,20 +82,36 @@ void parse_pattern(EdgeRow& row) {
   }
 }
 
-// Appends each number of line_text that follows an ASCII word, unless that word means "page".
-void append_heading_numbers(std::string_view line_text, std::vector<int64_t>& numbers) {
+// Whether digits, which is a part of word, belongs to an amount or a decimal number.
+bool is_part_of_amount(std::string_view word, std::string_view digits) {
+  const std::string_view before(word.data(), digits.data());
+  const std::string_view after = word.substr(before.size() + digits.size());
+  return (before.size() > 1 && ends_with_any(before, {".", ","}) && absl::ascii_isdigit(before.end()[-2])) ||
+         (after.size() > 1 && starts_with_any(after, {".", ","}) && absl::ascii_isdigit(after[1])) ||
+         ends_with_any(before, {"$", "€", "£", "¥"}) || starts_with_any(after, {"%", "€"});
+}
+
+// Appends the numbers of line_text that are a part of an amount. With is_named_by_words, it also appends each
+// that follows an ASCII word, unless that word means "page".
+void append_content_numbers(std::string_view line_text, bool is_named_by_words,
+                            std::vector<int64_t>& numbers) {
   const Words page_words{"page", "pg",   "p",    "sheet",  "seite",  "blatt", "pagina",
                          "side", "sida", "sivu", "strona", "strana", "sayfa", "halaman"};
   std::string previous_word;
-  for (const absl::string_view word : absl::StrSplit(std::string(line_text), ' ')) {
-    std::string_view rest(word.data(), word.size());
-    const std::string_view digits = consume_digits(rest);
-    if (!digits.empty() && !previous_word.empty() &&
-        std::ranges::all_of(previous_word, absl::ascii_isalpha) &&
-        std::ranges::count(page_words, previous_word) == 0) {
-      std::from_chars(digits.data(), digits.data() + digits.size(), numbers.emplace_back());
+  for (const absl::string_view piece : absl::StrSplit(std::string(line_text), ' ')) {
+    const std::string_view word(piece.data(), piece.size());
+    const bool is_named = is_named_by_words && !previous_word.empty() &&
+                          std::ranges::all_of(previous_word, absl::ascii_isalpha) &&
+                          std::ranges::count(page_words, previous_word) == 0;
+    for (std::string_view rest = word; !rest.empty();) {
+      const std::string_view digits = consume_digits(rest);
+      if (digits.empty()) {
+        rest.remove_prefix(1);
+      } else if ((is_named && digits.data() == word.data()) || is_part_of_amount(word, digits)) {
+        std::from_chars(digits.data(), digits.data() + digits.size(), numbers.emplace_back());
+      }
     }
-    previous_word = absl::AsciiStrToLower(word);
+    previous_word = absl::AsciiStrToLower(piece.substr(0, piece.size() - (word.ends_with(':') ? 1 : 0)));
   }
 }
 
@@ -105,11 +122,13 @@ bool is_bare_number(const EdgeRow& row) {
 }
 
 // Marks the numbers that are the page's own: they count the pages while the rest of the row stays the same,
-// and unless they are bare, they do not exceed the page's position. That tells them from "Order 7001".
+// and unless they are bare and near the edge, they do not exceed the page's position. That tells them from
+// "Order 7001".
 void mark_page_numbers(EdgeRow& row, EdgeRow& later_row, int64_t page_number, int64_t page_distance) {
   const auto counts_pages = [&](size_t index) {
     return later_row.numbers[index] - row.numbers[index] == page_distance &&
-           (row.numbers[index] <= page_number || is_bare_number(row));
+           (row.numbers[index] <= page_number ||
+            (is_bare_number(row) && row.is_in_outer_quarter && later_row.is_in_outer_quarter));
   };
   for (size_t index = 0; index < row.numbers.size(); ++index) {
     if (row.numbers[index] != later_row.numbers[index] && !counts_pages(index)) {
@@ -117,7 +136,7 @@ void mark_page_numbers(EdgeRow& row, EdgeRow& later_row, int64_t page_number, in
     }
   }
   for (size_t index = 0; index < row.numbers.size(); ++index) {
-    if (counts_pages(index) && std::ranges::count(row.heading_numbers, row.numbers[index]) == 0) {
+    if (counts_pages(index) && std::ranges::count(row.content_numbers, row.numbers[index]) == 0) {
       row.is_page_number[index] = later_row.is_page_number[index] = true;
     }
   }
@@ -174,7 +193,8 @@ EdgeRows find_edge_rows(const PdfPage& page, Edge edge, float line_pitch) {
       }
       rows.push_back({.distance = get_distance(index),
                       .height = box.get_height(),
-                      .is_in_edge_zone = get_distance(index) < kEdgeZone * page.height});
+                      .is_in_edge_zone = get_distance(index) < kEdgeZone * page.height,
+                      .is_in_outer_quarter = get_distance(index) < page.height / 4});
     }
     rows.back().line_indexes.push_back(index);
   }
@@ -184,9 +204,7 @@ EdgeRows find_edge_rows(const PdfPage& page, Edge edge, float line_pitch) {
     for (const size_t index : row.line_indexes) {
       row.text.append(row.text.empty() ? "" : " ").append(format_whole_line(page.lines[index]));
       const PdfLine& line = page.lines[index];
-      if (edge == kTop) {
-        append_heading_numbers(line.text, row.heading_numbers);
-      }
+      append_content_numbers(line.text, edge == kTop || !row.is_in_edge_zone, row.content_numbers);
       const bool has_text_size = std::abs(line.box.get_height() / text_height - 1) < kHeightTolerance;
       row.continues_sentence |=
           has_text_size && continues_sentence(line) && line.text.find(' ') != std::string::npos;
