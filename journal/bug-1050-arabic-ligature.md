@@ -18,12 +18,19 @@ The letters are swapped back where the spelling is impossible: after another ale
 without it give the same characters, and `pdftotext` has no box for a letter. On a page with an impossible spelling, each such word is therefore also stored with its last pair swapped,
 among the margins. That leaves 93.
 
-Still open: a phrase misses such a word. A fix needs the glyphs, which only Poppler's library has, and that is under the GPL.
+Those rules left phrases broken, since the characters do not say where a ligature is. The file does: in its font's `ToUnicode` map, or in an `ActualText`. The reader now replaces the pair there by a private
+character before it runs `pdftotext`, and expands that character afterwards. The stream is compressed anew into its old size, so no offset changes. An incremental update was rejected,
+because it could revive a superseded object. A page whose ligatures are marked needs none of the rules above.
+
+Mozilla's three Arabic notices, printed by LibreOffice and by Chromium, have 978 clauses of six or more words. A script missed 332 of them before, and 87 now. Of those, 74 are in Chromium's files, and were not examined.
+
+Still open: an encrypted file, a font that has only glyph names, and a stream that zlib cannot compress as well as its writer did. They get the rules above. Ligatures of other letters are still reversed.
 
 ## Cost
 
-The four files have 1,151 passages, where they had 1,123. Most of the added spellings are no words.
+The four files have 1,151 passages, where they had 1,123. Most of the added spellings are no words. A marked page has none.
+Reading 1,504 public PDFs took 18.2 and 24.8 s before the marks, and 23.2 and 20.9 s with them, on a busy machine. Two of them changed.
 
 ## Tests
 
-`test_arabic_ligature_of_lam_and_alef_is_in_reading_order`, and the expected failure `test_arabic_ligature_within_a_word_interrupts_no_phrase`.
+`test_arabic_ligature_within_a_word_is_told_from_its_letters`, `test_arabic_ligature_of_lam_and_alef_is_in_reading_order`, and the expected failure `test_arabic_ligature_within_a_word_interrupts_no_phrase`.

@@ -33,6 +33,11 @@ Most of the 31 are versions of a few test files. In a cluster, a put that remove
 
 The rest have reordered PDF words, a footnote that follows another passage now, equations, or another choice of Word's alternative content. Accepting any order would also undo an amendment that swaps two amounts.
 
+After the fixes of bugs 1130 to 1139, release 0.3.0 loaded 3,478 public and generated documents into a cluster, and a sync kept the text of 50. Before them, it kept 49.
+
+White space is not compared, because the fixed readers join and split words too, and 0.3.0 recorded no hash that would tell that from a put. Each reader would have to record
+every such change, which was not tried. Running the old readers beside the new ones would decide all cases, but needs a second copy of them.
+
 ## Tests
 
-`tests/unit/cli/reader_version_test.cpp`, and `added_text_test.cpp` and `omitted_text_test.cpp` in `tests/unit/ingest`.
+`tests/unit/cli/reader_version_test.cpp`, and `added_text_test.cpp` and `omitted_text_test.cpp` in `tests/unit/ingest`. The expected failure is `test_first_sync_keeps_a_put_that_changed_only_white_space`.

@@ -1,6 +1,7 @@
 #include "ingest/pdf/page_blocks.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace driftless {
 namespace {
@@ -12,6 +13,7 @@ constexpr float kEdgeTolerance = 1.5F;
 constexpr size_t kMinWrappedWordCount = 4;
 constexpr size_t kMinInterleavedColumnLineCount = 20;
 constexpr size_t kMaxCellCount = 64;
+constexpr size_t kMaxCenteredLineCount = 64;
 
 // Whether the drawing moves to the right, and does not move down.
 bool starts_next_cell(const PdfLine& previous, const PdfLine& line) {
@@ -74,6 +76,18 @@ class BlockFinder {
     return cell;
   }
 
+  // Whether the cell that lines_[begin] starts is vertically centered beside the taller cell with that box.
+  bool is_centered_beside(size_t begin, const PageBox& box) const {
+    PageBox cell = lines_[begin]->box;
+    for (size_t index = begin + 1; index < std::min(lines_.size(), begin + kMaxCenteredLineCount) &&
+                                   lines_[index]->box.left > box.right - kEdgeTolerance &&
+                                   !starts_next_cell(*lines_[index - 1], *lines_[index]);
+         ++index) {
+      cell = unite_boxes(cell, lines_[index]->box);
+    }
+    return std::abs(cell.get_middle() - box.get_middle()) < lines_[begin]->box.get_height() / 4;
+  }
+
   // lines_[begin] starts the second cell. Returns the end of the row.
   size_t add_row(size_t begin) {
     BlockSpan row = take_first_cell(*lines_[begin]);
@@ -85,9 +99,9 @@ class BlockFinder {
       has_next_cell = false;
       for (++end; end < lines_.size() && lines_[end]->box.left > left_edge; ++end) {
         const PageBox& next = lines_[end]->box;
-        // A cell that starts further down belongs to a table within this one.
-        if (next.left > box.right - kEdgeTolerance && next.top < first.bottom &&
-            starts_next_cell(*lines_[end - 1], *lines_[end])) {
+        // A cell that starts further down belongs to a table within this one, unless it is centered.
+        if (next.left > box.right - kEdgeTolerance && starts_next_cell(*lines_[end - 1], *lines_[end]) &&
+            (next.top < first.bottom || is_centered_beside(end, box))) {
           has_next_cell = row.edges.size() < kMaxCellCount;
           break;
         }
@@ -128,6 +142,18 @@ bool has_wrapped_sentence(const PageBlock& row, const PageBlock& next) {
   });
 }
 
+// Whether run is a row and single lines below one of its cells, which is too short to continue in them.
+bool starts_with_header_row(std::span<const PageBlock> run) {
+  if (std::ranges::any_of(run.subspan(1), &PageBlock::has_several_cells)) {
+    return false;
+  }
+  const size_t index = find_cell_index(run.front(), run[1].box);
+  return index < run.front().cells.size() &&
+         std::cmp_less(std::ranges::count(run.front().cells[index].lines.back()->text, ' ') + 1,
+                       kMinWrappedWordCount) &&
+         run.front().cells[index].box.get_width() * 2 < run[1].box.get_width();
+}
+
 bool has_single_lines(const PageBlock& block) {
   return block.has_several_cells() &&
          std::ranges::all_of(block.cells, [](const BlockCell& cell) { return cell.lines.size() == 1; });
@@ -152,7 +178,7 @@ std::vector<PageBlock> merge_interleaved_rows(std::vector<PageBlock> blocks, flo
     const std::span run = std::span(blocks).subspan(begin, end - begin);
     const size_t row_count = std::ranges::count_if(run, &PageBlock::has_several_cells);
     const bool is_interleaved =
-        run.size() > 1 && wrapped_count * 3 >= run.size() - 1 &&
+        run.size() > 1 && wrapped_count * 3 >= run.size() - 1 && !starts_with_header_row(run) &&
         std::cmp_greater_equal(std::ranges::count_if(run, has_single_lines) * 2, row_count);
     // The paragraphs of two columns may end together by chance, whereas a table has short rows.
     if (std::exchange(follows_merged_run, is_interleaved) && is_interleaved &&

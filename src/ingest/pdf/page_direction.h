@@ -19,9 +19,18 @@ std::vector<std::string> make_page_upright(PageWords& page);
 // page, and returns true.
 bool mirror_right_to_left_page(PageWords& page);
 
+// What reorder_opposite_runs() has found in a row.
+struct OppositeLines {
+  bool has_line = false;  // A cell or column has only words against the page's direction, apart from numbers.
+  std::string leading_text;  // The numbers and signs that were at the start of such a line, and at its end.
+  std::string trailing_text;
+};
+
 // The words of a line ascend by their left edges. Puts each run of words that goes against the page's
-// direction in reading order, and mirrors their boxes within the run.
-void reorder_opposite_runs(std::span<WordBox> words, bool is_page_mirrored);
+// direction in reading order, and mirrors their boxes within the run. A run includes the numbers at its ends
+// if nothing else is in its cell, and it either has four words or follows such a line.
+OppositeLines reorder_opposite_runs(std::span<WordBox> words, bool is_page_mirrored,
+                                    bool follows_opposite_line = false);
 
 // In right-to-left text, "10 Windows" and "Windows 10" are drawn alike, and the former function gives the
 // first. Returns line with the second order, or nothing if no number precedes such a run.
@@ -33,7 +42,7 @@ std::string reorder_lam_alef_ligatures(std::string& line);
 
 // What the Arabic words of a page show after mirror_right_to_left_page().
 struct ArabicFont {
-  float letter_width = 0;  // The mean, as a fraction of the text's height.
+  float letter_width = 0;  // The mean, as a fraction of the text's height. 0 if no word needs it.
   bool has_reversed_ligatures = false;
   bool is_persian = false;
 };

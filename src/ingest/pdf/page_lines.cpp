@@ -27,6 +27,7 @@ struct Row {
   std::span<const WordBox> words;
   PageBox box;  // As in PdfLine.
   float space_width = 0;
+  OppositeLines opposite_lines;
 };
 
 // Returns the top and bottom of the word with the median height, counting bytes.
@@ -140,9 +141,14 @@ std::vector<Row> group_rows(std::span<WordBox> words, bool is_mirrored) {
       return first.box.left < second.box.left;
     });
     const std::span row_words(begin, std::unique(begin, end, is_overprinted));
-    reorder_opposite_runs(row_words, is_mirrored);
     const PageBox box = measure_words(row_words);
-    rows.push_back({row_words, box, measure_space_width(row_words, kMaxLetterGap * box.get_height())});
+    const bool follows_opposite_line = !rows.empty() && rows.back().opposite_lines.has_line &&
+                                       box.top > rows.back().box.top &&
+                                       box.top - rows.back().box.bottom < box.get_height() &&
+                                       box.left < rows.back().box.right && box.right > rows.back().box.left;
+    OppositeLines opposite_lines = reorder_opposite_runs(row_words, is_mirrored, follows_opposite_line);
+    rows.push_back({row_words, box, measure_space_width(row_words, kMaxLetterGap * box.get_height()),
+                    std::move(opposite_lines)});
     begin = end;
   }
   return rows;
@@ -308,7 +314,8 @@ std::vector<WordBox> apply_negation_reading(std::span<const WordBox> words, cons
   return result;
 }
 
-void add_line(std::span<const WordBox> words, uint32_t page_number, bool is_mirrored, const ArabicFont& font,
+// Returns whether it has reordered a ligature that was not marked.
+bool add_line(std::span<const WordBox> words, uint32_t page_number, bool is_mirrored, const ArabicFont& font,
               PdfPage& page) {
   const PageBox box = measure_words(words);
   const LineReadings readings = find_word_joins(words, box.get_height());
@@ -320,10 +327,17 @@ void add_line(std::span<const WordBox> words, uint32_t page_number, bool is_mirr
   const std::vector<WordBox> other_words =
       apply_negation_reading(words, readings.likely_joins, font, &NegationReadings::other_text);
   PdfLine& line = page.lines.emplace_back(make_reading(likely_words));
+  const size_t earlier_moved_bytes = page.moved_text.size();
   for (size_t index = 0; index < likely_words.size(); ++index) {
     page.moved_text += likely_words[index].text != words[index].text ? "ل" : "";
   }
   page.moved_text += reorder_lam_alef_ligatures(line.text);
+  const bool has_unmarked_ligature = page.moved_text.size() != earlier_moved_bytes;
+  for (const WordBox& word : words) {
+    for (size_t count = 0; count < word.ligature_count; ++count) {
+      page.moved_text += "ل";
+    }
+  }
   if (!std::ranges::equal(likely_words, other_words, {}, &WordBox::text, &WordBox::text)) {
     reorder_lam_alef_ligatures(
         page.alternative_texts.emplace_back(format_whole_line(make_reading(other_words))));
@@ -335,6 +349,7 @@ void add_line(std::span<const WordBox> words, uint32_t page_number, bool is_mirr
   if (std::optional<std::string> text = move_numbers_behind_opposite_runs(line.text, is_mirrored)) {
     page.alternative_texts.push_back(std::move(*text));
   }
+  return has_unmarked_ligature;
 }
 
 // Browsers draw the labels of a list apart from its items. A bare number may count the lines of a pleading.
@@ -381,14 +396,18 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
   reorder_superscripts(words.words);
   const std::string value_text = reorder_form_values(words.words);
   const std::vector<Row> rows = group_rows(words.words, is_mirrored);
+  bool has_unmarked_ligature = false;
   for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
     const Row& row = rows[row_index];
+    page.moved_text += row.opposite_lines.leading_text;
     for (size_t begin = 0, end = 1; begin < row.words.size(); ++end) {
       if (end == row.words.size() || starts_cell(rows, row_index, end, begin)) {
-        add_line(row.words.subspan(begin, end - begin), page_number, is_mirrored, font, page);
+        has_unmarked_ligature |=
+            add_line(row.words.subspan(begin, end - begin), page_number, is_mirrored, font, page);
         begin = end;
       }
     }
+    page.moved_text += row.opposite_lines.trailing_text;
   }
   attach_separate_labels(page.lines);
   if (!value_text.empty()) {
@@ -399,8 +418,7 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
       reorder_lam_alef_ligatures(page.alternative_texts.emplace_back(std::move(sentence)));
     }
   }
-  // The page's fonts have the ligature of lam and alef.
-  for (const PdfLine& line : page.moved_text.empty() ? std::span<const PdfLine>() : page.lines) {
+  for (const PdfLine& line : has_unmarked_ligature ? page.lines : std::span<const PdfLine>()) {
     std::ranges::move(list_lam_alef_spellings(line.text), std::back_inserter(page.alternative_texts));
   }
   page.moved_text += value_text;

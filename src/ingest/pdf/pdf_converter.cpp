@@ -13,10 +13,12 @@
 #include <cstdio>
 #include <cstring>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "common/text.h"
 #include "ingest/file_limits.h"
+#include "ingest/pdf/ligature_marks.h"
 #include "ingest/pdf/pdf_catalog.h"
 #include "ingest/pdf/stream_checksums.h"
 
@@ -148,8 +150,21 @@ Result<ConvertedPdf> convert_to_word_boxes(std::string_view pdf_bytes) {
   }
   PdfCatalog catalog;
   catalog.read_objects(pdf_bytes);
-  DRIFTLESS_RETURN_IF_ERROR(
-      check_stream_checksums(pdf_bytes, [&](std::string_view objects) { catalog.read_objects(objects); }));
+  std::string marked_bytes;  // Empty unless the file has an Arabic ligature.
+  const auto visit_stream = [&](const PdfStream& stream) {
+    if (stream.dictionary.find("/ObjStm") != std::string_view::npos) {
+      catalog.read_objects(stream.content);
+    } else if (const std::optional<std::string> bytes =
+                   stream.is_complete
+                       ? mark_lam_alef_ligatures(stream.content, stream.stored_bytes, stream.is_compressed)
+                       : std::nullopt) {
+      if (marked_bytes.empty()) {
+        marked_bytes = pdf_bytes;
+      }
+      marked_bytes.replace(stream.stored_bytes.data() - pdf_bytes.data(), bytes->size(), *bytes);
+    }
+  };
+  DRIFTLESS_RETURN_IF_ERROR(check_stream_checksums(pdf_bytes, visit_stream));
   if (catalog.has_collection && catalog.has_embedded_files) {
     return make_error(
         ErrorCode::kInvalidArgument,
@@ -161,7 +176,7 @@ Result<ConvertedPdf> convert_to_word_boxes(std::string_view pdf_bytes) {
   Result<ConverterOutcome> outcome =
       run_converter(std::to_array<const char*>({"pdftotext", "-bbox", "-raw", "-enc", "UTF-8", "-l",
                                                 last_page.c_str(), "-", "-", nullptr}),
-                    pdf_bytes);
+                    marked_bytes.empty() ? pdf_bytes : marked_bytes);
   DRIFTLESS_RETURN_IF_ERROR(outcome);
   DRIFTLESS_RETURN_IF_ERROR(check_outcome(outcome->status, outcome->messages));
   return ConvertedPdf{std::move(outcome->output), catalog};

@@ -6,6 +6,7 @@
 
 #include "common/text.h"
 #include "ingest/file_limits.h"
+#include "ingest/pdf/ligature_marks.h"
 
 namespace driftless {
 namespace {
@@ -37,7 +38,9 @@ Result<PageWords> parse_page(std::string_view xml, size_t page_number) {
   const pugi::xml_node root = tree.document_element();
   PageWords page{parse_coordinate(root, "width"), parse_coordinate(root, "height")};
   for (const pugi::xml_node element : root.children("word")) {
-    std::string text = make_printable(element.text().get());
+    std::string text = element.text().get();
+    const size_t ligature_count = expand_ligature_marks(text);
+    text = make_printable(text);
     if (is_blank(text)) {
       continue;
     }
@@ -45,8 +48,10 @@ Result<PageWords> parse_page(std::string_view xml, size_t page_number) {
         std::minmax({parse_coordinate(element, "xMin"), parse_coordinate(element, "xMax")});
     const auto [top, bottom] =
         std::minmax({parse_coordinate(element, "yMin"), parse_coordinate(element, "yMax")});
-    page.words.push_back(
-        {std::string(trim_white_space(text)), {left, top, right, std::max(bottom, top + kMinWordHeight)}});
+    page.words.push_back({std::string(trim_white_space(text)),
+                          {left, top, right, std::max(bottom, top + kMinWordHeight)},
+                          /*may_be_frame=*/false,
+                          ligature_count});
   }
   return page;
 }

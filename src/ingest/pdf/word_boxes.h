@@ -16,6 +16,7 @@ struct WordBox {
   std::string text;           // Valid UTF-8 that is not blank, with the characters from left to right.
   PageBox box;                // Finite. Its height is positive.
   bool may_be_frame = false;  // See FormValues.
+  size_t ligature_count = 0;  // See ligature_marks.h.
 };
 
 struct PageWords {
