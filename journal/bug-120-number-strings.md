@@ -39,5 +39,8 @@ A string such as `"12.50"`, which is not the shortest spelling of its number, ha
 An independent tester (a model) found that `gte 2020` matched `"3000.50"`, although it leaves out the number 3000.5. A year bound accepts only integers of four digits, but the strings' attributes have the fractions between those.
 A year bound now compares only the usual years, as a date bound did already.
 
-What is left: such a bound leaves out `"2500"`, and matches the number 2500. One interval for each integer and both types of strings fixed that, but the median of 150 searches with `gte 2020` over 20,000 passages rose
-from 1.0-1.2 ms to 14-29 ms. With the usual years it is 1.0-1.2 ms. A separate attribute type for these integers would need only one interval.
+Such a bound then left out `"2500"`, and matched the number 2500. One interval for each integer and both types of strings fixed that, but the median of 150 searches with `gte 2020` over 20,000 passages rose
+from 1.0-1.2 ms to 14-29 ms. With the usual years it is 1.0-1.2 ms.
+
+A string of four digits that is no usual year now has a second attribute, of a type of its own, which needs one interval. With 20,000 random strings of four digits, that median was 1.1, 1.8 and 1.3 ms before,
+and 1.2, 1.4 and 1.3 ms after, run alternately. Each such value takes one more attribute in memory, which was not measured.

@@ -30,6 +30,7 @@ void add_equal_strings(std::vector<AttributeInterval>& strings, std::span<const 
     } else if (begin.starts_with(to_underlying(kFourDigitNumber))) {
       add_number_strings(strings, {std::max(begin.substr(1), four_digit_numbers.begin),
                                    std::min(end.substr(1), four_digit_numbers.end)});
+      add_numbers(strings, {kFourDigitString}, {begin.substr(1), end.substr(1)});
     }
   }
 }
@@ -107,7 +108,7 @@ NumberStrings compare_number_strings(const Comparison& comparison, std::span<con
     }
   }
   // Years and dates as bounds leave fractions undecided. Those lie between any two integers, so each accepted
-  // integer costs an interval, and only the usual years get one.
+  // integer costs an interval. Only the usual years get one, and the others have kFourDigitString.
   const bool compares_only_years =
       std::ranges::count(comparison.undecided, find_all_attributes(kNumber)) != 0;
   if (has_compact_date || compares_only_years) {

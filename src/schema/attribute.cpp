@@ -46,6 +46,11 @@ void append_attributes(std::vector<std::string>& attributes, const json::value& 
   if (date || is_identifier || type == AttributeType::kText) {
     return;
   }
+  if (const std::optional<int> year =
+          type == AttributeType::kNumberString && value.text.size() == 4 ? value.read_year() : std::nullopt;
+      year && !is_usual_year(*year)) {
+    attributes.push_back(make_number_attribute(AttributeType::kFourDigitString, *value.number));
+  }
   if (type == AttributeType::kTextWithDigit) {
     append_amounts(attributes, value);
     if (has_short_year(value.folded)) {

@@ -177,8 +177,9 @@ boost::json::value decode_attribute(std::string_view attribute) {
   }
   if (type < kDay || type >= kNumberText) {
     const std::string digits = format_decimal(read_sort_key(attribute.substr(1)));
-    return type == kNumberString ? boost::json::value(digits)
-                                 : parse_json(digits).value_or(boost::json::value());
+    return type == kNumberString || type == kFourDigitString
+               ? boost::json::value(digits)
+               : parse_json(digits).value_or(boost::json::value());
   }
   const absl::CivilSecond time = absl::CivilSecond() + get_unix_seconds(get_attribute_time(attribute));
   return boost::json::value(type >= kMonth ? absl::FormatCivilTime(absl::CivilMonth(time))

@@ -30,10 +30,11 @@ enum class AttributeType : char {
   kYearFirstMonth = 'j',
   kShortYearDate = 'k',  // Only this byte. See has_short_year().
   kNumberText = 'l',     // Beside a kAmount whose text is a JSON number, such as "12.50".
-  // A value has one of the others, except that YYYY-MM-DD has only its kDay.
+  // A value has one of the others, apart from kFourDigitString. YYYY-MM-DD has only its kDay.
   kFourDigitNumber = 'm',  // A JSON number that is an integer from 1000 to 9999.
   kNumber = 'n',           // Any other JSON number.
   kNumberString = 'o',     // See Scalar::is_plain_number().
+  kFourDigitString = 'p',  // Beside a kNumberString of four digits that is no usual year.
   kDateText = 's',         // Beside a kDay or a kMonth.
   kText = 't',
   kTextWithDigit = 'u',
