@@ -48,6 +48,15 @@ Result<ParsedKeys> fetch_installed_keys(GatewayClient& client) {
   });
 }
 
+// The result has no walls.
+KeyTable make_key_table(const proto::KeyList& list) {
+  proto::KeyTableUpdate update;
+  *update.mutable_keys() = list.keys();
+  KeyTable table;
+  table.merge_update(update);
+  return table;
+}
+
 Status revoke_key(GatewayClient& client, const std::string& name) {
   DRIFTLESS_RETURN_IF_ERROR(client.send_with_retries({"DELETE", "/v1/keys/" + name}));
   return {};
@@ -114,10 +123,7 @@ Status KeyInstaller::check_keys_installable(const proto::KeyList& list) {
   }
   const Result<ParsedKeys> installed = fetch_installed_keys(*client_);
   DRIFTLESS_RETURN_IF_ERROR(installed);
-  proto::KeyTableUpdate update;
-  *update.mutable_keys() = installed->list.keys();
-  KeyTable table;
-  table.merge_update(update);
+  const KeyTable table = make_key_table(installed->list);
   proto::KeyTableRequest request;
   *request.mutable_imported_keys() = list;
   const auto changed_keys = table.plan_change(request);
@@ -175,10 +181,7 @@ Status KeyInstaller::replace_excluded_key(const proto::KeyList& list) {
   }
   const Result<ParsedKeys> installed = fetch_installed_keys(*client_);
   DRIFTLESS_RETURN_IF_ERROR(installed);
-  proto::KeyTableUpdate update;
-  *update.mutable_keys() = installed->list.keys();
-  KeyTable table;
-  table.merge_update(update);
+  const KeyTable table = make_key_table(installed->list);
   const auto own_grant = table.find_grant(options_.api_key);
   const auto is_excluding = [&](const proto::WallRecord& wall) {
     return NamedWall(wall).excludes_viewer(*own_grant->viewer) &&
