@@ -50,6 +50,8 @@ def test_full_node_refuses_growth_but_deletes_and_restarts(start_cluster, other_
         assert response.status == 429 and b"disks of shard 0 are full" in response.body
         body = cluster.client.send_bulk([{"id": "new", "text": "new clause"}]).body
         assert b"disks of shard 0 are full" in body and b"did not acknowledge" not in body
+        document = {"id": "new", "text": "new clause"}
+        assert "are full" in cluster.client.send_request("POST", "/v1/documents", document).expect_error(429)
         assert cluster.client.send_request(*keyed_put).expect_json() == first_reply
         assert_passage_ids(cluster, ids)
     wait_until(lambda: send_put(cluster).status == 200, "a put succeeds")

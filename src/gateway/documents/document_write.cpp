@@ -49,7 +49,7 @@ class DocumentWrite {
       co_return co_await run_work(result_.errors.empty() ? nullptr : &context_.workers,
                                   [&] { return format_reply(); });
     }
-    if (!has_sent_batch_ && status.error().code == ErrorCode::kOverloaded) {
+    if (!may_have_written_ && status.error().code == ErrorCode::kOverloaded) {
       co_return tl::unexpected(status.error());
     }
     co_return make_error(ErrorCode::kUnavailable,
@@ -140,7 +140,6 @@ class DocumentWrite {
     if (!status || deleted_ids.empty()) {
       co_return status ? read_status : status;
     }
-    has_sent_batch_ = true;
     if (reservation != Duration::zero()) {
       rounds.record_reservation();
     }
@@ -171,6 +170,11 @@ class DocumentWrite {
 
   Status record_results(DocumentRounds& rounds, const BulkResult& result,
                         std::span<const std::vector<std::string>> deleted_ids) {
+    may_have_written_ |=
+        !result.versions.empty() || std::ranges::any_of(result.errors, [](const LineError& line) {
+          return line.error.code != ErrorCode::kOverloaded &&
+                 line.error.code != ErrorCode::kPreconditionFailed;
+        });
     for (const auto& [index, version] : result.versions) {
       DRIFTLESS_RETURN_IF_ERROR(rounds.record_result(index, Status()));
       DRIFTLESS_RETURN_IF_ERROR(audit_ids(audited_deletes_, deleted_ids[index]));
@@ -203,7 +207,7 @@ class DocumentWrite {
   ChangeAudit audited_deletes_{request_, "deleted_ids"};
   BulkResult result_;  // Its errors are in no order yet.
   size_t passage_count_ = 0;
-  bool has_sent_batch_ = false;
+  bool may_have_written_ = false;
 };
 
 }  // namespace
