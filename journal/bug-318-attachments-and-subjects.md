@@ -18,7 +18,8 @@ A token's `uid`, `oid`, `preferred_username` and `email` become aliases, which o
 | An option that names the subject's claim | Okta's ID token has no `uid`, and the default would stay unsafe. |
 
 **What remains.** A key that 0.3.0 has converted has the same record as one that 0.3.0 created, which must see attachments, so no rule can disable only the first.
-A token that carries none of a person's other names cannot be linked to them, so the manual says which name to deny. A node of 0.3.0 ignores aliases.
+A token that carries none of a person's other names cannot be linked to them, so the manual says which name to deny. A node of 0.3.0 ignores aliases, so until the finalization
+a token that a wall denies only by an alias gets a 401, which `test_token_without_groups_or_with_an_alias_is_refused_until_every_node_can_deny_it` shows.
 
 **Cost.** Up to four more principals in a user's requests to the nodes. A user whose alias equals another person's denied subject is denied too.
 

@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.keys import connect, create_admin_key
-from support.oidc import Provider
 from support.oracle import compute_shard
 from support.proxy import delay_requests, start_proxy
 from support.releases import replace_processes, requires_released_binary, start_previous_cluster
@@ -55,20 +54,3 @@ def test_list_applies_one_form_of_a_wall_on_nodes_of_the_previous_release(start_
             wait_until(lambda: is_delayed.is_set() and has_replied.is_set(), "only node-0 has replied")
             admin.send_request("DELETE", "/v1/walls/screen").expect_json()
         assert [passage["metadata"]["matter"] for passage in listing.result()].count("closed") in (0, 2)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 318: 0.3.0 ignores the aliases of a user")
-def test_wall_denies_another_name_of_a_user_on_nodes_of_the_previous_release(start_mixed_cluster, tmp_path):
-    cluster = start_mixed_cluster()
-    cluster.client.put_passage("offer", "The offer is 40 million.", {"matter": "falcon"})
-    admin = connect(cluster, create_admin_key(cluster.client, "root"))
-    put_wall(admin, "screen", {"matter": "falcon"}, deny=["user:00u4f7"])
-    with Provider(tmp_path) as provider:
-        cluster.kill_processes("gateway-0")
-        cluster.update_process(
-            "gateway-0", argv=cluster.get_process("gateway-0")["argv"] + provider.gateway_arguments
-        )
-        cluster.start_processes("gateway-0")
-        user = connect(cluster, provider.sign_token(sub="eve@example.com", uid="00u4f7"))
-        wait_until(lambda: user.send_request("POST", "/v1/count", {}).status == 200, "the token is accepted")
-        assert list(user.list_passages()) == []

@@ -36,7 +36,9 @@ def test_anonymous_caller_sees_no_wall_or_passage_and_creates_the_first_key(star
     assert connect(cluster, create_admin_key(anonymous, "root")).get_passage("bid") is not None
 
 
-def test_token_without_groups_is_refused_until_every_node_can_deny_it(start_cluster, monkeypatch, tmp_path):
+def test_token_without_groups_or_with_an_alias_is_refused_until_every_node_can_deny_it(
+    start_cluster, monkeypatch, tmp_path
+):
     with Provider(tmp_path) as provider:
         arguments = [*provider.gateway_arguments, ADMIN_ARGUMENT]
         cluster = start_previous_cluster(start_cluster, monkeypatch, gateway_argument=arguments)
@@ -48,3 +50,10 @@ def test_token_without_groups_is_refused_until_every_node_can_deny_it(start_clus
         response = connect(cluster, provider.sign_token()).send_request("POST", "/v1/list", {})
         assert "lacks the claim" in response.expect_error(401)
         assert list_found_ids(connect(cluster, provider.sign_token(groups=[]))) == {"bid"}
+
+        admin = connect(cluster, provider.sign_token(groups=["operators"]))
+        denied = connect(cluster, provider.sign_token(sub="eve@example.com", uid="00u4f7", groups=[]))
+        put_wall(admin, "by-alias", {"matter": "falcon"}, deny=["user:00u4f7"])
+        assert "user:eve@example.com too" in denied.send_request("POST", "/v1/list", {}).expect_error(401)
+        put_wall(admin, "by-alias", {"matter": "falcon"}, deny=["user:00u4f7", "user:eve@example.com"])
+        assert list_found_ids(denied) == set()

@@ -68,6 +68,34 @@ Result<std::shared_ptr<const KeyGrant>> check_groups_known(const KeyCache& keys,
   return grant;
 }
 
+// Such a node also ignores aliases.
+Result<std::shared_ptr<const KeyGrant>> check_aliases_known(const KeyCache& keys,
+                                                            std::shared_ptr<const KeyGrant> grant) {
+  if (has_cluster_version(ClusterVersion::kRelease040)) {
+    return grant;
+  }
+  Viewer aliases{.is_admin = true};
+  Viewer others{.is_admin = true};
+  for (const std::string& principal : grant->viewer->principals) {
+    (principal.starts_with(kAliasMark) ? aliases : others).principals.push_back(principal);
+  }
+  bool is_denied_by_alias = false;
+  if (const WallIndexPointer walls = keys.get_named_walls(); walls->may_exclude_viewer(aliases)) {
+    walls->visit_records([&](const NamedWall& wall) {
+      is_denied_by_alias |=
+          !wall.get_record().is_deleted() && wall.excludes_viewer(aliases) && !wall.excludes_viewer(others);
+    });
+  }
+  if (is_denied_by_alias) {
+    return make_error(
+        ErrorCode::kUnauthenticated,
+        "a wall denies this user by a name other than the token's subject: have it deny {} too, or "
+        "finalize the upgrade",
+        grant->name);
+  }
+  return grant;
+}
+
 // No key can have these names.
 std::shared_ptr<const KeyGrant> make_certificate_grant(const HttpRequest& request) {
   if (request.client_certificate == PeerCertificate::kMember) {
@@ -202,7 +230,8 @@ Result<std::shared_ptr<const KeyGrant>> AccessControl::authenticate_request(
   if (!lookup->second && identity_provider_ && has_token_form(secret)) {
     return identity_provider_->authenticate_token(secret)
         .map_error(std::bind_front(explain_token_error, std::cref(*identity_provider_)))
-        .and_then(std::bind_front(check_groups_known, std::cref(keys_), std::cref(options_.oidc.rules)));
+        .and_then(std::bind_front(check_groups_known, std::cref(keys_), std::cref(options_.oidc.rules)))
+        .and_then(std::bind_front(check_aliases_known, std::cref(keys_)));
   }
   if (!lookup->second) {
     return make_error(ErrorCode::kUnauthenticated, "{}",
