@@ -25,11 +25,14 @@ def test_incremental_backup_reuses_no_silently_damaged_object_of_a_large_shard(s
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="bug 1047: an amendment reorders a file's metadata"
 )
-def test_restore_undoes_the_delete_of_an_amended_file(start_small_cluster, tmp_path):
+def test_restore_undoes_the_delete_of_an_amended_file_of_release_0_3_0(start_small_cluster, tmp_path):
     cluster = start_small_cluster()
     workspace = Workspace(cluster, create_admin_key(cluster.client, "root"), tmp_path)
     workspace.write_file("lease.txt", "The rent is due.")
     workspace.load_files("lease.txt", access="open")
+    (passage,) = workspace.admin.list_passages()
+    del passage["metadata"]["document_content"]  # Release 0.3.0 did not record it.
+    workspace.admin.put_passage(passage["id"], passage["text"], passage["metadata"])
     workspace.create_key("read", access="restricted")
     workspace.run_command("backup", "--repository", "backups")
     workspace.write_document("lease.txt", "The rent is overdue.")

@@ -80,9 +80,10 @@ Result<std::string> build_metadata(std::string_view line_metadata, std::string_v
     const Result<json::object> kept_fields = find_kept_fields(metadata, stored);
     DRIFTLESS_RETURN_IF_ERROR(kept_fields);
     metadata.insert(kept_fields->begin(), kept_fields->end());
-    // Shards compare deleted metadata as text, so equal fields keep their order. In a loaded file, the new
-    // order tells a sync that the text has been amended.
-    if (!kept_fields->empty() && find_document_digest(stored.front()).empty() &&
+    // Shards compare deleted metadata as text, so equal fields keep their order. In a file that 0.3.0 has
+    // loaded, which records no hash of its text, the new order tells a sync that the text has been amended.
+    if (!kept_fields->empty() &&
+        (find_document_digest(stored.front()).empty() || metadata.contains(kContentField)) &&
         canonicalize_json(format_json(metadata)) == canonicalize_json(stored.front())) {
       return stored.front();
     }
