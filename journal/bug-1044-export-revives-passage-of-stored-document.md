@@ -14,6 +14,14 @@ It now leaves them in rows of their own, which only this comparison reads. The r
 
 **Tests.** `test_export_adds_no_passage_to_its_document_that_was_deleted_before_its_wall` and `test_export_undoes_an_update_and_a_shorter_amendment_beside_walls`.
 
-**Still open.** Another independent tester (a model) showed two further histories. If the rest of the document is deleted later, its shared record counts as the passage's own, and the passage's differing hash is skipped.
-Testing the hash only for a borrowed record failed, because `find_passage_record` returns the shared row too. Always testing it would refuse an export after any update and delete. And a truncation record is never removed,
-so it can excuse a later delete. `test_export_revives_no_walled_passage_after_its_document_is_deleted` is expected to fail.
+**Two further histories.** Another independent tester (a model) found them. If the rest of the document was deleted later, the record that the passage borrowed from its document
+had all wall fields, so its own differing hash was skipped. And a truncation record was never removed, so it excused a later delete. The record of a delete outlived a later delete without walls in the same way.
+
+The rule is now that only the last removal of a passage counts. Each removal replaces both of its records, also without walls. A `strict` put is compared with its own hash unless its
+own record has all wall fields, and only then with its document. Refusing each ID that was ever deleted with different metadata needs no change of the deletes, but was rejected unbuilt: it would refuse any
+load that deletes and writes a record with a timestamp twice.
+
+Each deleted passage costs one more row read in a cluster without walls, and each deleted `ID#N` in one with walls. A delete by filter of 100,000 plain passages without walls took 0.85 to 0.97 s
+instead of 0.87 to 1.60 s, in three alternating runs each on four busy cores.
+
+`test_export_is_compared_with_the_last_removal_of_a_passage` and the case `both` of the first test above cover these.

@@ -24,7 +24,11 @@ A cluster does not know the deletes from before a restore, or before 0.3.0. `loa
 nor has deleted. An export of the cluster itself has no such line, so the flag is needed only for another cluster's, as with `restore --only-missing`. Backups could carry the hashes instead, which is a
 new format and helps no existing backup.
 
-**What remains** are such lines without a manifest. Take two histories: a passage is listed, walled and deleted, or it never exists. A backup holds only passages, so both give the same
+The same holds for a file with the name that an export gives it, and for each line that repeats a reply, as those of `list` do. The gateway marks such a line by itself, since one request may also have new passages. Before the
+upgrade is finalized, a shard cannot be asked, so the gateway makes all these lines conditional on a stored passage. The price is the flag for copying a listing into another cluster that has walls, and a new name for
+other files that are called `passages-NNNNNN.jsonl`.
+
+**What remains** are the lines of an export's file that has lost both its name and its manifest. Take two histories: a passage is listed, walled and deleted, or it never exists. A backup holds only passages, so both give the same
 backup and the same restored cluster. The line then equals that of a new passage, which must load. No rule can refuse one and accept the other, unless the line records a file, and those are refused.
 
 **Cost.** A later request that gives a deleted ID another value in a wall's field gets a 409, even if no wall hid the old one. Someone with a disk can test a

@@ -277,13 +277,15 @@ Error make_wall_removal_error(std::string_view field) {
   constexpr std::string_view kAdvice =
       "lift the wall with --allow-wall-removal or the header Wall-Removal: allow";
   if (field.empty()) {
-    return {ErrorCode::kConflict,
-            fmt::format("metadata omits or changes a field by which a wall may hide the stored passage or "
-                        "the deleted one with this ID, or the "
-                        "document has another version of its file or none, so this one may be behind a wall "
-                        "under another ID, or it is from an export and this cluster has never had it: repeat "
-                        "the stored value, load the file itself, or {}",
-                        kAdvice)};
+    return {
+        ErrorCode::kConflict,
+        fmt::format(
+            "metadata omits or changes a field by which a wall may hide the stored passage or "
+            "the deleted one with this ID, or the "
+            "document has another version of its file or none, so this one may be behind a wall "
+            "under another ID, or it is from an export or a list and this cluster has never had it: repeat "
+            "the stored value, load the file itself, or {}",
+            kAdvice)};
   }
   return {
       ErrorCode::kConflict,

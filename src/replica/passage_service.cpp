@@ -8,6 +8,7 @@
 #include "query/filter.h"
 #include "replica/passage_reader.h"
 #include "replica/scan/reply_text_reader.h"
+#include "replication/update_history.h"
 
 namespace driftless {
 namespace {
@@ -87,16 +88,9 @@ Result<proto::DocumentStateResponse> read_document_states(const ShardStore& stor
   if (!request.reports_updates()) {
     return store.find_document_states(request);
   }
-  const proto::ShardState state = store.get_state();
-  const bool has_running_update =
-      std::ranges::any_of(state.filter_changes(), [&](const proto::FilterChangeProgress& change) {
-        return change.start_version() < state.last_update_version();
-      });
+  proto::UpdateReport report = make_update_report(store.get_state(), request.update_field_mask());
   return store.find_document_states(request).map([&](proto::DocumentStateResponse response) {
-    for (proto::DocumentState& document : *response.mutable_documents()) {
-      document.set_last_update_id(state.last_update_id());
-      document.set_has_running_update(has_running_update);
-    }
+    *response.mutable_updates() = std::move(report);
     return response;
   });
 }

@@ -47,7 +47,7 @@ std::optional<Version> find_skip_reason(const proto::Mutation& mutation,
                                         proto::WallVerdict::Outcome wall_outcome,
                                         const std::optional<CurrentPassage>& current);
 
-// With kPreconditionFailed, it rejects a batch for its expected_update_id.
+// With kPreconditionFailed, it rejects a batch for its expected_update_version.
 inline constexpr std::string_view kOvertakingUpdateMessage =
     "an update by filter has started since the e-mails of the attachments were read: repeat the request";
 

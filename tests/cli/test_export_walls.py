@@ -4,6 +4,7 @@ import json
 from email.message import EmailMessage
 
 import pytest
+from support.walls import put_wall
 
 pytestmark = pytest.mark.xdist_group("export_walls")
 
@@ -132,7 +133,7 @@ def test_export_revives_no_passage_that_was_deleted_before_its_wall(workspace, h
     assert result.returncode == 1 and "--allow-wall-removal" in result.stderr
 
 
-@pytest.mark.parametrize("deleted_scope", ["passage", "document"])
+@pytest.mark.parametrize("deleted_scope", ["passage", "document", "both"])
 def test_export_adds_no_passage_to_its_document_that_was_deleted_before_its_wall(workspace, deleted_scope):
     document_id = f"lease-{deleted_scope}"
     write_passages(workspace, document_id, ["The parties.", "The price."], access="open")
@@ -141,14 +142,42 @@ def test_export_adds_no_passage_to_its_document_that_was_deleted_before_its_wall
     workspace.admin.put_passage(
         f"{document_id}#1", "The price.", {"document": document_id, "access": "restricted"}
     )
-    if deleted_scope == "passage":
-        workspace.admin.delete_passage(f"{document_id}#1")
-    else:
+    if deleted_scope == "document":
         delete_document(workspace, document_id)
+    else:
+        workspace.admin.delete_passage(f"{document_id}#1")
     secret = workspace.create_key("read", access="restricted")
+    if deleted_scope == "both":
+        delete_document(workspace, document_id)
     for _ in range(2):
         assert workspace.run_command("load", "export.jsonl", check=False).returncode == 1
         assert "The price." not in workspace.run_command("list", api_key=secret).stdout
+
+
+@pytest.mark.parametrize("first_removal", ["amendment", "delete"])
+@pytest.mark.parametrize("last_removal", ["delete", "filter", "line"])
+def test_export_is_compared_with_the_last_removal_of_a_passage(workspace, first_removal, last_removal):
+    document_id = f"lease-{first_removal}-{last_removal}"
+    passage_id = f"{document_id}#1"
+    write_passages(workspace, document_id, ["The parties.", "The price."], access="open")
+    workspace.write_file("export.jsonl", workspace.run_command("list").stdout)
+    wall = ("restricted", {"access": "restricted"})
+    put_wall(workspace.admin, *wall, deny=["key:eve"])
+    if first_removal == "amendment":
+        write_passages(workspace, document_id, ["The parties."])
+    else:
+        workspace.admin.delete_passage(passage_id)
+    workspace.admin.send_request("DELETE", "/v1/walls/restricted").expect_json()
+    workspace.admin.put_passage(passage_id, "The price.", {"document": document_id, "access": "restricted"})
+    if last_removal == "delete":
+        workspace.admin.delete_passage(passage_id)
+    elif last_removal == "filter":
+        workspace.run_command("delete", "--filter=access=restricted", "--confirm")
+    else:
+        write_passages(workspace, document_id, ["The parties."], access="open")
+    secret = workspace.create_key("read", access="restricted")
+    assert workspace.run_command("load", "export.jsonl", check=False).returncode == 1
+    assert "The price." not in workspace.run_command("list", api_key=secret).stdout
 
 
 def test_export_undoes_an_update_and_a_shorter_amendment_beside_walls(workspace):
@@ -169,3 +198,14 @@ def test_restore_undoes_a_delete_after_an_amendment_without_metadata(workspace):
     delete_document(workspace, "loan")
     workspace.run_command("restore", "--repository", "backups", "--only-missing")
     assert workspace.count_passages(secret) == 2
+
+
+def test_restore_undoes_the_delete_of_an_amended_file(workspace):
+    workspace.write_file("charter.txt", "The rent is due.")
+    workspace.load_files("charter.txt", access="open")
+    secret = workspace.create_key("read", access="restricted")
+    workspace.run_command("backup", "--repository", "backups")
+    workspace.write_document("charter.txt", "The rent is overdue.")
+    delete_document(workspace, "charter.txt")
+    workspace.run_command("restore", "--repository", "backups", "--only-missing")
+    assert workspace.count_passages(secret) == 1

@@ -67,18 +67,3 @@ def test_renamed_file_of_a_subdirectory_load_stays_behind_its_wall(workspace, wa
     (workspace.directory / "share/plant/terms.txt").rename(workspace.directory / "share/plant/signed.txt")
     workspace.load_files("share", "--sync", client="none", check=False)
     assert workspace.count_passages(walled_secret) == 0
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 1044: the document's record hides the passage's"
-)
-def test_export_revives_no_walled_passage_after_its_document_is_deleted(workspace):
-    line = {"id": "lease", "passages": ["The parties.", "The price."], "metadata": {"access": "open"}}
-    workspace.admin.send_request("POST", "/v1/documents", line).expect_json()
-    workspace.write_file("export.jsonl", workspace.run_command("list").stdout)
-    workspace.admin.put_passage("lease#1", "The price.", {"document": "lease", "access": "restricted"})
-    workspace.admin.delete_passage("lease#1")
-    secret = workspace.create_key("read", access="restricted")
-    workspace.run_command("delete", "--filter=document=lease", "--confirm")
-    workspace.run_command("load", "export.jsonl", check=False)
-    assert "The price." not in workspace.run_command("list", api_key=secret).stdout

@@ -1,12 +1,18 @@
 """An attachment that is added while an update puts its e-mail behind a wall ends up behind that wall."""
 
+import contextlib
+import itertools
 import threading
+import uuid
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from support.keys import connect, create_admin_key
-from support.proxy import TcpProxy
+from support.oracle import compute_shard
+from support.proxy import TcpProxy, delay_requests, start_proxy
 from support.recovery import set_argument
+from support.waiting import wait_until
 from support.walls import create_key, put_wall
 
 OPEN = {"matter": "falcon", "access": "open"}
@@ -58,3 +64,99 @@ def test_attachment_that_an_update_overtakes_is_checked_again(start_cluster, tmp
             is_released.set()
         assert "--allow-wall-removal" in result.result().stderr
         assert reader.count_passages() == 0
+
+
+def make_attachment(name):
+    metadata = OPEN | {"document": f"mail.eml/{name}", "document_attachment": name}
+    return ATTACHMENT | {"id": f"mail.eml/{name}#0", "metadata": metadata}
+
+
+@contextlib.contextmanager
+def start_walled_cluster(start_cluster):
+    """Yield a cluster with the e-mail on one node and an attachment on the other, and a proxy of the e-mail's node."""
+    cluster = start_cluster(shards=2, replicas=1, nodes=2, gateways=2, controllers=1, insecure=True)
+    email_shard = compute_shard(EMAIL["id"], 2)
+    attachments = (make_attachment(f"{index}.txt") for index in itertools.count())
+    stored, added = itertools.islice(
+        (each for each in attachments if compute_shard(each["id"], 2) != email_shard), 2
+    )
+    email_node = cluster.client.get_cluster_state()["shards"][email_shard]["replicas"][0]["node"]
+    with start_proxy(cluster, email_node, email_node, "--advertise") as proxy:
+        cluster.client.load_passages([EMAIL, stored])
+        secret = create_admin_key(cluster.client, "root")
+        admin = connect(cluster, secret)
+        reader_secret = create_key(admin, "eve")
+        put_wall(admin, "restricted", {"access": "restricted"}, deny=["key:eve"])
+        yield SimpleNamespace(
+            proxy=proxy,
+            stored=stored,
+            added=added,
+            connect_admin=lambda gateway_index=0: connect(cluster, secret, gateway_index),
+            connect_reader=lambda: connect(cluster, reader_secret),
+        )
+
+
+def send_update(setup, headers):
+    update = {"filter": {"matter": "falcon"}, "set": {"access": "restricted", "reason": "conflict-check"}}
+    return setup.connect_admin(1).send_request("POST", "/v1/update", update, headers)
+
+
+@contextlib.contextmanager
+def delay_update(setup, executor):
+    """Yield the future reply and the headers of an update that has reached only the attachments' shard."""
+
+    def is_late_start(data):
+        if b"conflict-check" not in data:
+            return False
+        reader = setup.connect_reader()
+        return not reader.get_passage(setup.stored["id"]) and reader.get_passage(EMAIL["id"])
+
+    # An update starts on the shard of its ID first, which must be that of the attachments.
+    with delay_requests(setup.proxy, is_late_start) as is_delayed:
+        while not is_delayed.is_set():
+            setup.connect_admin().send_bulk([EMAIL, setup.stored], {"Wall-Removal": "allow"}).expect_json()
+            headers = {"Idempotency-Key": str(uuid.uuid4())}
+            reply = executor.submit(send_update, setup, headers)
+            wait_until(
+                lambda reply=reply: is_delayed.is_set() or reply.done(), "the update ends or is delayed"
+            )
+        yield reply, headers
+
+
+def test_attachment_is_refused_while_an_update_is_late_on_the_shard_of_its_email(start_cluster):
+    with start_walled_cluster(start_cluster) as setup, ThreadPoolExecutor() as executor:
+        with delay_update(setup, executor) as (reply, headers):
+            assert setup.connect_admin().send_bulk([setup.added]).status == 429
+        reply.result()
+        send_update(setup, headers).expect_json()
+        errors = setup.connect_admin().send_bulk([setup.added]).expect_json()["errors"]
+        assert "may hide its e-mail" in str(errors) and setup.connect_reader().count_passages() == 0
+
+
+@pytest.mark.long
+def test_update_that_has_failed_on_the_shard_of_an_email_cannot_succeed_after_an_attachment(start_cluster):
+    with start_walled_cluster(start_cluster) as setup, ThreadPoolExecutor() as executor:
+        with delay_update(setup, executor) as (reply, headers):
+            wait_until(
+                lambda: setup.connect_admin().send_bulk([setup.added]).status == 200, "the update is fenced"
+            )
+            assert reply.result().status != 200
+        assert setup.connect_reader().get_passage(setup.added["id"])
+        assert setup.connect_admin(1).send_bulk([setup.added]).expect_json()["errors"] == []
+        assert send_update(setup, headers).status == 409
+        send_update(setup, {}).expect_json()
+        assert setup.connect_reader().count_passages() == 0
+
+
+def test_update_of_a_field_that_no_wall_uses_delays_no_attachment(start_cluster):
+    with start_walled_cluster(start_cluster) as setup, ThreadPoolExecutor() as executor:
+        attachments = (make_attachment(f"{index}.txt") for index in itertools.count())
+        added = next(
+            each for each in attachments if compute_shard(each["id"], 2) == compute_shard(EMAIL["id"], 2)
+        )
+        with delay_requests(setup.proxy, lambda data: added["id"].encode() in data) as is_delayed:
+            reply = executor.submit(setup.connect_admin().send_bulk, [added])
+            assert is_delayed.wait(60)
+            update = {"filter": {"matter": "falcon"}, "set": {"status": "reviewed"}}
+            setup.connect_admin(1).send_request("POST", "/v1/update", update).expect_json()
+        assert reply.result().expect_json()["errors"] == []

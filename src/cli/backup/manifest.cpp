@@ -163,6 +163,11 @@ Result<BackupManifest> verify_backup(const std::filesystem::path& directory) {
   return manifest;
 }
 
+bool is_export_file(const std::filesystem::path& passage_file) {
+  return std::regex_match(passage_file.filename().string(), std::regex(R"(passages-\d{6}\.jsonl(\.gz)?)")) ||
+         find_file_manifest(passage_file);
+}
+
 std::optional<BackupManifest> find_file_manifest(const std::filesystem::path& passage_file) {
   Result<BackupManifest> manifest =
       read_file(passage_file.parent_path() / kManifestName).and_then(parse_manifest);

@@ -53,6 +53,9 @@ struct BackupManifest {
 // Reads the manifest, and checks the checksums of it and of every file that it lists.
 [[nodiscard]] Result<BackupManifest> verify_backup(const std::filesystem::path& directory);
 
+// Whether passage_file has the name that an export gives its files, or a manifest lists it.
+bool is_export_file(const std::filesystem::path& passage_file);
+
 // Returns the manifest of the backup to which passage_file belongs, or nothing for any other file.
 std::optional<BackupManifest> find_file_manifest(const std::filesystem::path& passage_file);
 

@@ -39,7 +39,7 @@ HttpHeaders make_request_headers(const FileLoadOptions& options, const InputFile
     headers.emplace_back(kLaterWallsHeader, "keep");
   }
   if (!options.is_restore && std::ranges::any_of(inputs.files, [](const InputFile& file) {
-        return file.is_json_lines && find_file_manifest(file.path);
+        return file.is_json_lines && is_export_file(file.path);
       })) {
     headers.emplace_back(kExportLinesHeader, "true");
   }

@@ -5,6 +5,7 @@
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/backup/attachment_walls.h"
+#include "gateway/backup/export_lines.h"
 #include "gateway/selection/change_audit.h"
 #include "gateway/write/bulk_plan.h"
 #include "gateway/write/bulk_write.h"
@@ -59,18 +60,6 @@ Result<BulkPlan> add_restore_attempt(const ApiRequest& request, BulkPlan plan) {
   return plan;
 }
 
-BulkPlan mark_export_lines(const ApiRequest& request, BulkPlan plan) {
-  const bool is_export = !find_header(request.http.headers, kExportLinesHeader).empty();
-  for (std::vector<BulkBatch>& batches : plan.batches) {
-    for (BulkBatch& planned : batches) {
-      if (is_export && planned.batch.wall_protection().tracks_deletions()) {
-        planned.batch.mutable_wall_protection()->set_is_export(true);
-      }
-    }
-  }
-  return plan;
-}
-
 Result<BulkPlan> plan_request(const GatewayContext& context, const ApiRequest& request) {
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
   DRIFTLESS_RETURN_IF_ERROR(topology);
@@ -80,12 +69,18 @@ Result<BulkPlan> plan_request(const GatewayContext& context, const ApiRequest& r
         return plan_bulk(request.http.body, (*topology)->shard_map, origin,
                          /*is_restore=*/!find_header(request.http.headers, kRestoreAttemptHeader).empty());
       })
-      .map(std::bind_front(mark_export_lines, std::cref(request)))
       .and_then(std::bind_front(add_restore_attempt, std::cref(request)));
 }
 
 Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request) {
-  Result<BulkPlan> plan = co_await run_work(&context.workers, [&] { return plan_request(context, request); });
+  std::vector<uint64_t> export_lines;
+  Result<BulkPlan> plan = co_await run_work(&context.workers, [&] {
+    return plan_request(context, request).map([&](BulkPlan planned) {
+      export_lines =
+          restrict_export_puts(planned, !find_header(request.http.headers, kExportLinesHeader).empty());
+      return planned;
+    });
+  });
   if (!plan) {
     co_return make_error_response(plan.error());
   }
@@ -103,6 +98,7 @@ Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request
     // Runs on a worker.
     auto send_result = [&, respond = std::move(respond)](BulkResult result) mutable {
       describe_attachment_refusals(*restricted_lines, result);
+      describe_export_refusals(export_lines, result);
       respond(make_json_response(format_reply(request, lines, result)));
     };
     write_bulk(context, std::move(*plan), make_client_connection(request), std::move(send_result));

@@ -11,8 +11,13 @@
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
+#include "gateway/backup/export_lines.h"
 #include "gateway/backup/missing_passages.h"
+#include "gateway/changes/update_fence.h"
 #include "gateway/documents/document_states.h"
+#include "gateway/selection/shard_selection.h"
+#include "gateway/write/shard_write.h"
+#include "replication/update_history.h"
 #include "replication/write_condition.h"
 #include "schema/document_source.h"
 #include "schema/passage.h"
@@ -20,8 +25,7 @@
 namespace driftless {
 namespace {
 
-// After this, an update that has started on only some shards counts as failed.
-constexpr Duration kUpdateStartTimeout = std::chrono::seconds(3);
+constexpr Duration kUpdateWaitTimeout = std::chrono::seconds(6);
 constexpr Duration kUpdatePollInterval = std::chrono::milliseconds(50);
 
 struct AttachmentPut {
@@ -53,44 +57,61 @@ std::vector<AttachmentPut> list_attachment_puts(BulkPlan& plan) {
   return puts;
 }
 
-struct ShardUpdates {
-  std::set<uint64_t> last_ids;  // Several while an update has started on only some of the shards.
-  bool is_running = false;
-};
-
-ShardUpdates collect_shard_updates(const EmailStates& states) {
-  ShardUpdates updates;
-  for (const DocumentStates* part : {&states.attachments, &states.emails}) {
-    for (const auto& [id, state] : part->documents) {
-      updates.last_ids.insert(state.last_update_id());
-      updates.is_running |= state.has_running_update();
-    }
-  }
-  return updates;
-}
-
-// After a failed update or a split, the shards' last updates differ until the next one. So a gateway waits
-// once for each ID. Thread-safe.
-class AwaitedUpdates {
+// When this gateway has first found each update missing on a shard. Thread-safe.
+class LateUpdates {
  public:
-  bool includes_ids(const std::set<uint64_t>& ids) const {
-    const MutexLock lock(mutex_);
-    return std::ranges::includes(ids_, ids);
-  }
-
-  void add_id(uint64_t id) {
+  // Returns whether the update's own gateway has stopped trying to start it.
+  bool has_timed_out(const std::string& change_id) {
     constexpr size_t kMaxIdCount = 4096;
     const MutexLock lock(mutex_);
-    if (ids_.size() >= kMaxIdCount) {
-      ids_.clear();
+    if (first_report_times_.size() >= kMaxIdCount) {
+      first_report_times_.clear();
     }
-    ids_.insert(id);
+    const TimePoint now = Clock::now();
+    return now - first_report_times_.try_emplace(change_id, now).first->second >= kWriteTimeout;
   }
 
  private:
-  mutable Mutex mutex_;
-  std::set<uint64_t> ids_ GUARDED_BY(mutex_);
+  Mutex mutex_;
+  std::map<std::string, TimePoint> first_report_times_ GUARDED_BY(mutex_);
 };
+
+// Returns whether the e-mails of states show each update that has started on a shard of the attachments, or
+// that update cannot change them. Otherwise it fences the updates that have timed out.
+Task<Result<bool>> check_shard_updates(const GatewayContext& context, const EmailStates& states) {
+  static LateUpdates late_updates;
+  std::set<std::string> started_ids;
+  for (const proto::UpdateReport& report : std::views::values(states.attachments.updates)) {
+    started_ids.insert(report.unconfirmed_change_ids().begin(), report.unconfirmed_change_ids().end());
+  }
+  const ShardMap shard_map = context.topology_source.get_shard_map();
+  bool is_current = true;
+  std::map<ShardId, std::vector<std::string>> fenced_ids;
+  for (const auto& [email_id, report] : states.emails.updates) {
+    is_current &= !report.has_running_update();
+    for (const std::string& change_id : list_late_updates(started_ids, report)) {
+      is_current = false;
+      if (late_updates.has_timed_out(change_id)) {
+        fenced_ids[shard_map.find_document_shard(email_id)].push_back(change_id);
+      }
+    }
+  }
+  const ShardVisitor commit_fences = [&](ShardId shard) -> Task<Status> {
+    for (const std::string& change_id : fenced_ids.at(shard)) {
+      proto::WriteBatch batch;
+      *batch.mutable_filter_change() = make_fence_record(change_id);
+      const ClientConnection no_client;
+      if (const auto reply = co_await commit_to_shard(context, shard, std::move(batch), no_client); !reply) {
+        co_return tl::unexpected(reply.error());
+      }
+    }
+    co_return Status();
+  };
+  std::vector<ShardId> shards;
+  std::ranges::copy(std::views::keys(fenced_ids), std::back_inserter(shards));
+  const Status status = co_await visit_shards(std::move(shards), SIZE_MAX, commit_fences);
+  co_return status.map([&] { return is_current; });
+}
 
 // Whether the attachment's e-mail may have left email_id, or been deleted, behind a wall that no record
 // shows.
@@ -111,39 +132,33 @@ bool may_have_other_email(const proto::Mutation& put, const proto::DocumentState
 }  // namespace
 
 void EmailStates::add_update_condition(const std::string& attachment_id, proto::WriteBatch& batch) const {
-  if (has_cluster_version(ClusterVersion::kRelease040)) {
-    batch.set_expected_update_id(attachments.documents.at(attachment_id).last_update_id());
+  if (field_mask != 0) {
+    batch.set_update_field_mask(field_mask);
+    batch.set_expected_update_version(attachments.updates.at(attachment_id).last_update_version());
   }
 }
 
-Task<Result<EmailStates>> read_email_states(const GatewayContext& context,
+Task<Result<EmailStates>> read_email_states(const GatewayContext& context, const WallGuard& guard,
                                             std::vector<std::string> attachment_ids,
                                             std::vector<std::string> email_ids) {
-  static AwaitedUpdates awaited_updates;
   // With a request ID, a replica also applies the entries that change no passage before it answers.
   const std::string request_id = generate_random_bytes(kRequestIdBytes);
-  const bool reports_updates = has_cluster_version(ClusterVersion::kRelease040);
-  std::map<uint64_t, TimePoint> first_report_times;  // By the ID of an update.
-  for (const TimePoint start_time = Clock::now();;) {
-    EmailStates states;
-    states.attachments = co_await read_document_states(context, attachment_ids, request_id, reports_updates);
-    states.emails = co_await read_document_states(context, email_ids, request_id, reports_updates);
+  const std::optional<uint64_t> field_mask = has_cluster_version(ClusterVersion::kRelease040)
+                                                 ? std::optional(compute_field_mask(guard.get_wall_fields()))
+                                                 : std::nullopt;
+  for (const TimePoint deadline = Clock::now() + kUpdateWaitTimeout;;) {
+    EmailStates states{.field_mask = field_mask.value_or(0)};
+    states.attachments = co_await read_document_states(context, attachment_ids, request_id, field_mask);
+    states.emails = co_await read_document_states(context, email_ids, request_id, field_mask);
     if (const Status status = states.attachments.status.and_then([&] { return states.emails.status; });
         !status) {
       co_return tl::unexpected(status.error());
     }
-    const ShardUpdates updates = collect_shard_updates(states);
-    const TimePoint now = Clock::now();
-    for (const uint64_t id : updates.last_ids) {
-      if (now - first_report_times.try_emplace(id, now).first->second >= kUpdateStartTimeout) {
-        awaited_updates.add_id(id);
-      }
+    const Result<bool> is_current = co_await check_shard_updates(context, states);
+    if (is_current.value_or(true)) {
+      co_return is_current.map([&](bool /*is_current*/) { return std::move(states); });
     }
-    if (!updates.is_running &&
-        (updates.last_ids.size() == 1 || awaited_updates.includes_ids(updates.last_ids))) {
-      co_return states;
-    }
-    if (now - start_time >= 2 * kUpdateStartTimeout) {
+    if (Clock::now() >= deadline) {
       co_return make_error(
           ErrorCode::kOverloaded,
           "an update by filter is running, which may put the e-mails of the attachments behind a "
@@ -226,7 +241,7 @@ Task<Result<std::vector<uint64_t>>> restrict_attachment_puts(const GatewayContex
   std::ranges::copy(std::views::values(attachment_ids), std::back_inserter(shard_attachment_ids));
   std::vector<std::string> email_id_list(email_ids.begin(), email_ids.end());
   const Result<EmailStates> states =
-      co_await read_email_states(context, std::move(shard_attachment_ids), std::move(email_id_list));
+      co_await read_email_states(context, *guard, std::move(shard_attachment_ids), std::move(email_id_list));
   if (!states) {
     co_return tl::unexpected(states.error());
   }
@@ -247,22 +262,16 @@ Task<Result<std::vector<uint64_t>>> restrict_attachment_puts(const GatewayContex
 }
 
 void describe_attachment_refusals(std::span<const uint64_t> line_numbers, BulkResult& result) {
-  for (size_t index = 0; LineError & line : result.errors) {
-    const bool has_message = index++ < kMaxInvalidLineCount;
+  for (LineError& line : result.errors) {
     describe_update_rejection(line.error);
-    if (line.error.code != ErrorCode::kPreconditionFailed ||
-        !std::ranges::binary_search(line_numbers, line.line_number)) {
-      continue;
-    }
-    line.error.code = ErrorCode::kConflict;
-    if (has_message) {
-      line.error.message =
-          "the passage belongs to an attachment, and metadata omits or changes a field by which a wall may "
-          "hide its e-mail, or that e-mail is not stored under its ID: repeat the e-mail's value, load the "
-          "e-mail first, or lift the wall with --allow-wall-removal or the "
-          "header Wall-Removal: allow";
-    }
   }
+  describe_creation_refusals(
+      line_numbers,
+      "the passage belongs to an attachment, and metadata omits or changes a field by which a wall may "
+      "hide its e-mail, or that e-mail is not stored under its ID: repeat the e-mail's value, load the "
+      "e-mail first, or lift the wall with --allow-wall-removal or the "
+      "header Wall-Removal: allow",
+      result);
 }
 
 }  // namespace driftless

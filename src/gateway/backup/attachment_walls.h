@@ -17,19 +17,20 @@ namespace driftless {
 std::vector<std::string> list_email_ids(std::string_view document_id, std::string_view metadata);
 
 // An update by filter may put an e-mail behind a wall while its attachment is added. A write that precedes
-// the update on the attachment's shard is one of its matches. So the e-mails are read once the last update of
-// that shard has ended on theirs, and the write is conditional on the absence of another.
+// the update on the attachment's shard is one of its matches. So the e-mails are read once each update of
+// that shard has ended or been fenced on theirs, and the write is conditional on the absence of another.
 struct EmailStates {
   DocumentStates emails;
   DocumentStates attachments;
+  uint64_t field_mask = 0;  // Only the updates of the walls' fields count.
 
   // Sets the condition. attachment_id is one that was read, and is on the shard of batch.
   void add_update_condition(const std::string& attachment_id, proto::WriteBatch& batch) const;
 };
 
-// attachment_ids has a document of each shard that gets attachments. Fails with kOverloaded if an update
-// keeps running on one of the shards.
-Task<Result<EmailStates>> read_email_states(const GatewayContext& context,
+// attachment_ids has a document of each shard that gets attachments. Fails with kOverloaded while an update
+// has not ended on the shard of an e-mail.
+Task<Result<EmailStates>> read_email_states(const GatewayContext& context, const WallGuard& guard,
                                             std::vector<std::string> attachment_ids,
                                             std::vector<std::string> email_ids);
 

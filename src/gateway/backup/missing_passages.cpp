@@ -118,7 +118,7 @@ Task<Result<bool>> may_be_amended(const GatewayContext& context, ShardId shard,
 }
 
 // Also makes batch conditional on those states.
-Task<DocumentStates> read_document_emails(const GatewayContext& context,
+Task<DocumentStates> read_document_emails(const GatewayContext& context, const WallGuard& guard,
                                           const std::vector<MissingDocument>& documents,
                                           proto::WriteBatch& batch) {
   std::set<std::string> ids;
@@ -132,7 +132,7 @@ Task<DocumentStates> read_document_emails(const GatewayContext& context,
   std::vector<std::string> attachment_ids(1, documents.front().id);
   std::vector<std::string> email_ids(ids.begin(), ids.end());
   Result<EmailStates> states =
-      co_await read_email_states(context, std::move(attachment_ids), std::move(email_ids));
+      co_await read_email_states(context, guard, std::move(attachment_ids), std::move(email_ids));
   if (!states) {
     co_return DocumentStates{.status = tl::unexpected(states.error())};
   }
@@ -240,7 +240,7 @@ Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& conte
   std::erase_if(documents, [](const MissingDocument& document) { return document.indexes.empty(); });
   DocumentStates emails;
   if (attachments.wall_guard != nullptr) {
-    emails = co_await read_document_emails(context, documents, batch);
+    emails = co_await read_document_emails(context, *attachments.wall_guard, documents, batch);
   }
   if (!emails.status) {
     co_return tl::unexpected(emails.status.error());

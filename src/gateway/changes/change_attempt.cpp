@@ -70,6 +70,16 @@ proto::FilterChangeRecord ChangeAttempt::make_start_record(
       version.set_last_version(survey.last_version());
     }
   }
+  // Otherwise the survey may not have covered all shards.
+  if (!is_retry() && definition.has_update() && definition.document_id().empty()) {
+    for (const std::string& id : surveys_.at(anchor_).unconfirmed_change_ids()) {
+      if (std::ranges::all_of(surveys_, [&](const auto& survey) {
+            return std::ranges::count(survey.second.unconfirmed_change_ids(), id) != 0;
+          })) {
+        start.add_confirmed_change_ids(id);
+      }
+    }
+  }
   return record;
 }
 

@@ -29,6 +29,8 @@ struct DocumentStates {
   absl::flat_hash_map<std::string, proto::DocumentState> documents;
   proto::LineOutcomes outcomes;  // Of the group's request ID, on all those shards together.
   Status status;                 // One of the failures.
+  // One for each shard if they were requested, by the first ID that was read from it.
+  std::map<std::string, proto::UpdateReport> updates;
   // The current one, if has_repeated_id() and it could be read. Without it, no lines are combined.
   std::shared_ptr<const Schema> schema;
 };

@@ -12,11 +12,15 @@ namespace {
 Task<Status> read_shard_states(const GatewayContext& context, proto::DocumentStateRequest& request,
                                DocumentStates& states, proto::LineOutcomes& outcomes) {
   auto& ids = *request.mutable_document_ids();
-  while (!ids.empty()) {
+  for (bool is_first_reply = true; !ids.empty();) {
     auto reply = co_await call_any_replica<proto::DocumentStateResponse>(
         context, ShardId{request.shard()}, request, Clock::now() + kShardReadTimeout, kShardReadHedgeDelay);
     if (!reply) {
       co_return tl::unexpected(reply.error());
+    }
+    // The first report precedes all documents.
+    if (std::exchange(is_first_reply, false) && reply->has_updates()) {
+      states.updates[ids[0]] = reply->updates();
     }
     for (int index = 0; index < reply->documents_size(); ++index) {
       states.documents[std::move(ids[index])] = std::move(*reply->mutable_documents(index));
@@ -30,7 +34,8 @@ Task<Status> read_shard_states(const GatewayContext& context, proto::DocumentSta
 }
 
 Task<DocumentStates> read_states_by_shard(const GatewayContext& context, const std::vector<std::string>& ids,
-                                          const std::string& request_id, bool reports_updates) {
+                                          const std::string& request_id,
+                                          std::optional<uint64_t> update_field_mask) {
   const ShardMap shard_map = context.topology_source.get_shard_map();
   std::map<ShardId, proto::DocumentStateRequest> requests;
   for (const std::string& id : ids) {
@@ -41,7 +46,8 @@ Task<DocumentStates> read_states_by_shard(const GatewayContext& context, const s
     shards.push_back(shard);
     request.set_shard(to_underlying(shard));
     request.set_request_id(request_id);
-    request.set_reports_updates(reports_updates);
+    request.set_reports_updates(update_field_mask.has_value());
+    request.set_update_field_mask(update_field_mask.value_or(0));
   }
   DocumentStates states;
   proto::LineOutcomes outcomes;
@@ -59,10 +65,11 @@ Task<DocumentStates> read_states_by_shard(const GatewayContext& context, const s
 }  // namespace
 
 Task<DocumentStates> read_document_states(const GatewayContext& context, std::vector<std::string> ids,
-                                          const std::string& request_id, bool reports_updates) {
+                                          const std::string& request_id,
+                                          std::optional<uint64_t> update_field_mask) {
   DocumentStates states;
   const auto read_states = [&]() -> Task<Status> {
-    states = co_await read_states_by_shard(context, ids, request_id, reports_updates);
+    states = co_await read_states_by_shard(context, ids, request_id, update_field_mask);
     co_return states.status;
   };
   std::ignore = co_await repeat_after_split(context, read_states);

@@ -6,8 +6,9 @@
 
 namespace driftless {
 
-// Asks only the shards of ids, which are distinct. For reports_updates, see DocumentStateRequest.
+// Asks only the shards of ids, which are distinct. For update_field_mask, see DocumentStateRequest.
 Task<DocumentStates> read_document_states(const GatewayContext& context, std::vector<std::string> ids,
-                                          const std::string& request_id, bool reports_updates = false);
+                                          const std::string& request_id,
+                                          std::optional<uint64_t> update_field_mask = std::nullopt);
 
 }  // namespace driftless

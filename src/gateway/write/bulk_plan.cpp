@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "access/wall_guard.h"
 #include "gateway/write/request_identity.h"
 #include "replication/batch_compression.h"
 #include "schema/line_reader.h"
@@ -66,7 +67,11 @@ Status plan_line(BulkPlan& plan, const InputLine& input, size_t line_index, cons
                       {input.number, line_index / kPartLineCount, 1,
                        passage.id.size() + passage.text.size() + passage.metadata.size()});
   batch.add_line_indexes(line_index % kPartLineCount);
-  add_mutation(batch, std::move(*line)).set_is_metadata_hidden(*is_hidden);
+  const WallGuard* guard = origin.caller.wall_guard.get();
+  const bool is_listed = line->is_reply && guard != nullptr && guard->get_removal() == WallRemoval::kStrict;
+  proto::Mutation& mutation = add_mutation(batch, std::move(*line));
+  mutation.set_is_metadata_hidden(*is_hidden);
+  mutation.set_is_listed(is_listed);
   return {};
 }
 

@@ -163,6 +163,9 @@ Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
   *response.mutable_outcome() = std::move(*outcome);
   response.set_last_version(state.last_version());
   response.set_document_field_use(state.document_field_use());
+  for (const proto::UnconfirmedUpdate& update : state.update_history().unconfirmed_updates()) {
+    response.add_unconfirmed_change_ids(update.change_id());
+  }
   response.set_is_at_change_limit(has_cluster_version(ClusterVersion::kRelease040) &&
                                   state.filter_changes_size() >= kMaxRunningChangeCount);
   if (!request.has_definition() ||

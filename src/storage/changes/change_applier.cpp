@@ -7,6 +7,7 @@
 #include "common/passages/document_id.h"
 #include "replication/document_field.h"
 #include "replication/restore_state.h"
+#include "replication/update_history.h"
 #include "storage/changes/change_queue.h"
 
 namespace driftless {
@@ -260,8 +261,7 @@ Result<ChangeEffects> start_change(const ChangeSource& source, ChangeCache& cach
   // Only a change of cluster version 2 awaits declarations.
   if (start.definition().has_update() && start.definition().awaits_declarations() &&
       start.definition().document_id().empty()) {
-    state.set_last_update_version(state.last_version());
-    state.set_last_update_id(hash_bytes(change_id));
+    record_update_start(change_id, start, state);
   }
   ChangeEffects effects{.wall_fields = collect_deleted_wall_fields(*queue)};
   if (start.has_first_step()) {
@@ -304,13 +304,19 @@ Result<ChangeEffects> continue_change(const ChangeSource& source, ChangeCache& c
   return effects;
 }
 
-Result<ChangeEffects> cancel_change(const ChangeSource& source, const proto::ShardState& state,
+Result<ChangeEffects> cancel_change(const ChangeSource& source, proto::ShardState& state,
                                     const proto::FilterChangeRecord& record) {
   return find_change(source, state, record.change_id()).map([&](const proto::FilterChangeOutcome& earlier) {
     ChangeEffects effects;
     if (earlier.progress().stage() == Progress::UNKNOWN) {
       effects.outcome.emplace().mutable_progress()->set_stage(Progress::CANCELLED);
       effects.outcome->set_refusal_code(record.cancellation().refusal_code());
+    }
+    if (record.cancellation().is_fence()) {
+      const bool has_started =
+          earlier.progress().stage() == Progress::RUNNING || earlier.progress().stage() == Progress::FINISHED;
+      state.set_last_version(state.last_version() + (has_started ? 0 : 1));
+      record_update_fence(record.change_id(), state);
     }
     return effects;
   });

@@ -6,6 +6,7 @@
 #include "common/hash.h"
 #include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
+#include "storage/shard/deleted_metadata.h"
 #include "storage/shard/document_rows.h"
 #include "storage/tables/row_cursor.h"
 
@@ -130,11 +131,30 @@ Status DeletedWallRows::record_truncation(std::string_view passage_id, std::stri
 
 Status DeletedWallRows::record_deletion(std::string_view passage_id, std::string_view metadata) {
   const Deletion& deletion = compute_deletion(passage_id, metadata);
-  DRIFTLESS_RETURN_IF_ERROR(record_creation(passage_id));
+  DRIFTLESS_RETURN_IF_ERROR(remove_records(passage_id));
   const std::vector<Key> keys = list_deleted_wall_keys(shard_, passage_id);
   return load_row(deletion.has_document_field ? keys.front() : keys.back()).map([&](Row* row) {
     row->record = deletion.record;
   });
+}
+
+Status DeletedWallRows::record_untracked_deletions(std::span<const PassageChange> changes) {
+  for (const auto& [previous, current, text] : changes) {
+    // Only a passage that an earlier entry has removed can have a record.
+    const Result<bool> was_deleted = current ? false : was_passage_deleted(tables_, shard_, previous->id);
+    DRIFTLESS_RETURN_IF_ERROR(was_deleted);
+    DRIFTLESS_RETURN_IF_ERROR(*was_deleted ? remove_records(previous->id) : Status());
+  }
+  return {};
+}
+
+Status DeletedWallRows::remove_records(std::string_view passage_id) {
+  if (parse_passage_id(passage_id)) {
+    const Result<Row*> row = load_row(make_truncation_key(shard_, passage_id));
+    DRIFTLESS_RETURN_IF_ERROR(row);
+    (*row)->record.clear();
+  }
+  return record_creation(passage_id);
 }
 
 Status DeletedWallRows::record_creation(std::string_view passage_id) {

@@ -1,10 +1,13 @@
 // Stores the records of access/deleted_wall_values.h, in one row for each deleted passage. Private to this
 // module.
 //
-// A write is compared with the passages with which it would be compared if they were still stored.
+// A write is compared with the passages with which it would be compared if they were still stored. Each
+// removal of a passage replaces its records, so they never describe an earlier one.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+
+#include <span>
 
 #include "access/wall_fields.h"
 #include "proto/document.pb.h"
@@ -31,13 +34,15 @@ class DeletedWallRows {
   // Returns the record of the first deleted passage that had document_id in the field `document`, as it was
   // before the entry, or an empty string.
   [[nodiscard]] Result<std::string> find_document_record(std::string_view document_id);
-  // Returns the record that the passage ID#N had when a shorter version of its document last removed it, or
-  // an empty string.
+  // Returns the record that the passage ID#N had if its last removal was by a shorter version of its
+  // document, or an empty string.
   [[nodiscard]] Result<std::string> find_truncation_record(std::string_view passage_id);
 
   [[nodiscard]] Status record_deletion(std::string_view passage_id, std::string_view metadata);
   // For a passage that a shorter version of its document removes. Only find_truncation_record() returns it.
   [[nodiscard]] Status record_truncation(std::string_view passage_id, std::string_view metadata);
+  // For all changes of an entry that keeps no hashes. Removes the records of the passages that it deletes.
+  [[nodiscard]] Status record_untracked_deletions(std::span<const PassageChange> changes);
   // Removes the record of that passage.
   [[nodiscard]] Status record_creation(std::string_view passage_id);
   // Removes all records that the document had before the entry.
@@ -60,6 +65,8 @@ class DeletedWallRows {
 
   // The result is valid until the next call.
   Result<Row*> load_row(const Key& key);
+  // Removes the record of the passage, and that of its truncation.
+  Status remove_records(std::string_view passage_id);
   const Deletion& compute_deletion(std::string_view passage_id, std::string_view metadata);
 
   const Tables& tables_;

@@ -136,13 +136,16 @@ Status EntryApplier::apply_change_record(proto::FilterChangeRecord& record) {
   write_change_rows(shard_, record.change_id(), *effects, get_request_position(state_, applied_.position),
                     *this, batch_);
   applied_.changes = std::move(effects->changes);
-  if (!effects->wall_fields || !effects->wall_fields->empty()) {
-    DeletedWallRows rows(tables_, shard_, std::move(effects->wall_fields));
+  const bool tracks_deletions = !effects->wall_fields || !effects->wall_fields->empty();
+  DeletedWallRows rows(tables_, shard_, std::move(effects->wall_fields));
+  if (tracks_deletions) {
     for (const auto& [previous, current, text] : applied_.changes) {
       DRIFTLESS_RETURN_IF_ERROR(current ? Status() : rows.record_deletion(previous->id, previous->metadata));
     }
-    rows.write_rows(batch_);
+  } else {
+    DRIFTLESS_RETURN_IF_ERROR(rows.record_untracked_deletions(applied_.changes));
   }
+  rows.write_rows(batch_);
   write_changed_texts();
   const proto::FilterChangeStep& step = record.has_start() ? record.start().first_step() : record.step();
   return PassageWriter(tables_, shard_, state_, batch_)

@@ -62,6 +62,9 @@ Status apply_inheritance(const Tables& tables, ShardId shard, const proto::Shard
                          proto::ShardState& state, RowBatch& batch) {
   *state.mutable_restore() = inheritance.restore();
   state.set_document_field_use(inheritance.document_field_use());
+  if (inheritance.has_update_history()) {
+    *state.mutable_update_history() = inheritance.update_history();
+  }
   proto::SplitState& split = *state.mutable_split();
   *split.mutable_seal() = inheritance.seal();
   split.set_source_request_position(inheritance.source_request_position());

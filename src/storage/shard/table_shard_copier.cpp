@@ -307,6 +307,9 @@ class TableShardCopier final : public ShardCopier {
     *inheritance.mutable_schema() = std::move(*schema);
     *inheritance.mutable_restore() = state.restore();
     inheritance.set_document_field_use(state.document_field_use());
+    if (state.has_update_history()) {
+      *inheritance.mutable_update_history() = state.update_history();
+    }
     inheritance.set_source_request_position(request_position);
     inheritance.set_uncounted_request_position(
         options_.inherits_counts ? state.split().uncounted_request_position() : request_position);

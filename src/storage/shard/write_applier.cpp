@@ -11,6 +11,7 @@
 #include "replication/line_outcomes.h"
 #include "replication/restore_state.h"
 #include "replication/split_state.h"
+#include "replication/update_history.h"
 #include "replication/write_condition.h"
 #include "schema/schema_state.h"
 #include "storage/shard/deleted_metadata.h"
@@ -150,6 +151,10 @@ Status WriteApplier::apply_write() {
     first_passage += document.replacement().passages_size();
   }
 
+  if (!tracks_deletions_) {
+    DRIFTLESS_RETURN_IF_ERROR(deleted_wall_rows_.record_untracked_deletions(applied_.changes));
+  }
+
   if (!write_.request_id().empty() && (!earlier || decided_.ByteSizeLong() != 0)) {
     merge_line_outcomes(recorded_, decided_);
     proto::RequestRecord record;
@@ -176,7 +181,7 @@ Status WriteApplier::validate_write() const {
     return make_error(ErrorCode::kUnavailable, "shard {} is {}migrating", to_underlying(shard_),
                       state_.is_migrating() ? "" : "not ");
   }
-  if (write_.has_expected_update_id() && write_.expected_update_id() != state_.last_update_id()) {
+  if (write_.expected_update_version() != find_last_update_version(state_, write_.update_field_mask())) {
     return make_error(ErrorCode::kPreconditionFailed, "{}", kOvertakingUpdateMessage);
   }
   for (int index = 0; index < write_.mutations_size(); ++index) {
@@ -414,26 +419,35 @@ Result<std::optional<Version>> WriteApplier::check_creation(int index, bool has_
     return std::nullopt;
   }
   const proto::Mutation& put = write_.mutations(index);
-  if (write_.wall_protection().is_export() && !has_stored_document && !last_changes_.contains(put.id())) {
+  if ((write_.wall_protection().is_export() || put.is_listed()) && !has_stored_document &&
+      !last_changes_.contains(put.id())) {
     const Result<bool> is_known = was_passage_deleted(tables_, shard_, put.id());
     DRIFTLESS_RETURN_IF_ERROR(is_known);
     if (!*is_known) {
       return kWallFieldOmittedVersion;
     }
   }
+  const bool is_strict = write_.wall_protection().is_strict();
   Result<std::string> record = deleted_wall_rows_.find_passage_record(put.id());
+  DRIFTLESS_RETURN_IF_ERROR(record);
+  Result<bool> differs = is_strict && !has_all_wall_fields(*record, wall_rules_.get_fields())
+                             ? differs_from_deleted_passage(put)
+                             : false;
+  DRIFTLESS_RETURN_IF_ERROR(differs);
   // A passage that is added to a deleted document stays behind the document's walls.
   if (const std::optional<PassageLocation> location = parse_passage_id(put.id());
-      location && !has_stored_document && record && record->empty()) {
-    record = deleted_wall_rows_.find_document_record(location->document_id);
-  }
-  DRIFTLESS_RETURN_IF_ERROR(record);
-  if (write_.wall_protection().is_strict() && !has_all_wall_fields(*record, wall_rules_.get_fields())) {
-    const Result<bool> differs = differs_from_deleted_metadata(put, has_stored_document, !record->empty());
-    DRIFTLESS_RETURN_IF_ERROR(differs);
-    if (*differs) {
-      return kWallFieldOmittedVersion;
+      !*differs && location && !has_stored_document) {
+    if (record->empty()) {
+      record = deleted_wall_rows_.find_document_record(location->document_id);
+      DRIFTLESS_RETURN_IF_ERROR(record);
     }
+    if (is_strict && !has_all_wall_fields(*record, wall_rules_.get_fields())) {
+      differs = differs_from_deleted_document(put);
+      DRIFTLESS_RETURN_IF_ERROR(differs);
+    }
+  }
+  if (*differs) {
+    return kWallFieldOmittedVersion;
   }
   if (repeats_deleted_wall_values(*record, wall_rules_.get_fields(), get_routing_key(put.id()),
                                   put.metadata())) {
@@ -456,25 +470,27 @@ Result<std::optional<Version>> WriteApplier::check_creation(int index, bool has_
   return kWallFieldOmittedVersion;
 }
 
-Result<bool> WriteApplier::differs_from_deleted_metadata(const proto::Mutation& put, bool has_stored_document,
-                                                         bool has_wall_record) {
-  const std::string_view routing_key = get_routing_key(put.id());
+Result<bool> WriteApplier::differs_from_deleted_passage(const proto::Mutation& put) {
   Result<bool> differs = was_deleted_with_other_metadata(tables_, shard_, put.id(), put.metadata());
-  DRIFTLESS_RETURN_IF_ERROR(differs);
-  if (*differs && has_stored_document && !has_wall_record) {
-    return deleted_wall_rows_.find_truncation_record(put.id()).map([&](const std::string& record) {
-      const WallFields& fields = wall_rules_.get_fields();
-      return !has_all_wall_fields(record, fields) ||
-             !repeats_deleted_wall_values(record, fields, routing_key, put.metadata());
-    });
-  }
-  if (*differs || has_stored_document || !parse_passage_id(put.id()) ||
-      (compared_document_.first == routing_key && compared_document_.second == put.metadata()) ||
-      !has_document_field(routing_key, put.metadata())) {
+  if (!differs.value_or(false) || !parse_passage_id(put.id())) {
     return differs;
   }
+  return deleted_wall_rows_.find_truncation_record(put.id()).map([&](const std::string& record) {
+    const WallFields& fields = wall_rules_.get_fields();
+    return !has_all_wall_fields(record, fields) ||
+           !repeats_deleted_wall_values(record, fields, get_routing_key(put.id()), put.metadata());
+  });
+}
+
+Result<bool> WriteApplier::differs_from_deleted_document(const proto::Mutation& put) {
+  const std::string_view routing_key = get_routing_key(put.id());
+  if ((compared_document_.first == routing_key && compared_document_.second == put.metadata()) ||
+      !has_document_field(routing_key, put.metadata())) {
+    return false;
+  }
   // The rest of the document may have been put behind a wall after the deletion of this passage.
-  differs = was_any_passage_deleted_with_other_metadata(tables_, shard_, routing_key, put.metadata());
+  Result<bool> differs =
+      was_any_passage_deleted_with_other_metadata(tables_, shard_, routing_key, put.metadata());
   if (!differs.value_or(true)) {
     compared_document_ = {std::string(routing_key), put.metadata()};
   }

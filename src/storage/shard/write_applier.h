@@ -58,10 +58,11 @@ class WriteApplier {
   // For the put of an absent passage. Returns nothing if it lifts no wall of a deleted one.
   // has_stored_document is whether the put has been compared with a stored passage of its document.
   [[nodiscard]] Result<std::optional<Version>> check_creation(int index, bool has_stored_document);
-  // For a put whose deleted passage lacks the hash of some wall field, so that only the hashes of all
-  // metadata are known. has_wall_record is whether it has the hash of another field.
-  [[nodiscard]] Result<bool> differs_from_deleted_metadata(const proto::Mutation& put,
-                                                           bool has_stored_document, bool has_wall_record);
+  // For a put whose own record lacks the hash of some wall field. It has to repeat all metadata of the
+  // deleted passage, or the wall values of the truncated one.
+  [[nodiscard]] Result<bool> differs_from_deleted_passage(const proto::Mutation& put);
+  // Likewise, a put of ID#N has to repeat all metadata of the other passages of its deleted document.
+  [[nodiscard]] Result<bool> differs_from_deleted_document(const proto::Mutation& put);
 
   Version allocate_version();
   // Moves the ID, text and metadata of put, which is that element of list_batch_passages(), into change.
