@@ -29,7 +29,12 @@ The cases favor the second set, but the bug is a difference from its answers. Th
 It missed footers that touch the body, and numbers without form feeds. With a blank line as a gap of one line, it failed 33 cases, because short pages misled its measure of the line pitch.
 
 What remains was missed by 0.2.0 too: a margin that one page alone has, without a label or an indentation. `change of`, `Confidential`, `control` and `shall`, `NOT`, `be liable` then have the same layout, so
-[no rule is right](bug-2-15-phrases-and-page-layout.md). A margin at a cut between two sentences is not recorded, because 0.3.0 refuses such offsets in a backup.
+[no rule is right](bug-2-15-phrases-and-page-layout.md).
+
+A margin at a cut between two sentences was at first not recorded, because 0.3.0 refuses an offset at the end of a text. Such a passage now keeps one LF after its margin, so no format changes.
+
+A column is still followed only within one passage. Margins cannot express that jump: a skip over the last line's right column and one over the next line's left column would add up to a false match.
+It needs a jump between passages in the tokenizer and the word index, which was not tried.
 
 ## Cost
 
@@ -45,4 +50,4 @@ The last was 28 µs with the byte-wise loops of 0.2.0. Paged plain text gets oth
 
 ## Tests
 
-`tests/search/test_plain_text_layout.py`, of whose 69 cases 55 fail with 0.3.0. The property test of the splitter now compares passages without their recorded margins.
+`tests/search/test_plain_text_layout.py`, of whose first 69 cases 55 fail with 0.3.0, and its `test_phrase_skips_a_margin_between_two_passages`. The property test of the splitter now compares passages without their recorded margins.

@@ -248,6 +248,20 @@ def test_phrase_resumes_at_a_later_line_of_a_margin(cluster):
     assert count_contracts(cluster.client, "change of terms") == 0
 
 
+def test_phrase_skips_a_margin_between_two_passages(cluster, tmp_path):
+    pages = [
+        f"ACME LEASE\n\n{number}. The tenant insures the {name} against fire.\n\nConfidential\n"
+        for number, name in enumerate(["shop", "yard", "barn", "shed"], 1)
+    ]
+    (path := tmp_path / "clauses.txt").write_text("\f".join(pages))
+    cluster.run_command("load", "--documents", path)
+    (tmp_path / "export.jsonl").write_text(cluster.run_command("list", "--filter", f"document={path}").stdout)
+    cluster.run_command("load", tmp_path / "export.jsonl")
+    assert cluster.client.count_passages({"document": str(path)}) == len(pages)
+    for phrase in ("yard against fire 3 the tenant", "yard against fire confidential acme lease 3"):
+        assert cluster.client.count_passages({"document": str(path)}, contains=[phrase]) == 1, phrase
+
+
 def test_margins_of_a_text_file_survive_an_export(cluster, tmp_path):
     (tmp_path / "paged.txt").write_text(
         format_pages("ACME LEASE\n\n", "{0}", "The fee is waived upon", "timely notice.")

@@ -185,14 +185,17 @@ Outline find_body_outline(const StructuredText& document) {
   return outline;
 }
 
-// Returns the margins that have text on both sides within the passage from begin to end, as offsets in it.
-std::vector<MarginRange> select_inner_margins(std::span<const MarginRange> margins, size_t begin,
-                                              size_t end) {
+// Returns the margins that start within the passage from begin to end and precede more of document's text, as
+// offsets in that passage. The last one may reach its end.
+std::vector<MarginRange> select_margins(const StructuredText& document, size_t begin, size_t end) {
   std::vector<MarginRange> selected;
   const auto offset = static_cast<uint32_t>(begin);
-  for (auto margin = std::ranges::upper_bound(margins, offset, {}, &MarginRange::begin);
-       margin != margins.end() && margin->end < end; ++margin) {
-    selected.push_back({margin->begin - offset, margin->end - offset});
+  for (auto margin = std::ranges::upper_bound(document.inline_margins, offset, {}, &MarginRange::begin);
+       margin != document.inline_margins.end() && margin->begin < end && margin->end < document.text.size();
+       ++margin) {
+    if (margin->end < end || end - begin < kMaxCutBytes) {
+      selected.push_back({margin->begin - offset, std::min<uint32_t>(margin->end, end) - offset});
+    }
   }
   return selected;
 }
@@ -207,7 +210,7 @@ class PassageWriter {
     for (const std::string_view text : cut_text(document_.text, outline_.boundaries)) {
       const size_t begin = text.data() - document_.text.data();
       PassageLayout layout = get_layout(begin);
-      layout.margins = select_inner_margins(document_.inline_margins, begin, begin + text.size());
+      layout.margins = select_margins(document_, begin, begin + text.size());
       add_passage(text, layout);
       if (!notes.empty() && classify_ending(text) == Ending::kSentence) {
         const auto later_note = std::ranges::upper_bound(notes, begin + text.size(), {}, &Note::offset);
@@ -240,6 +243,9 @@ class PassageWriter {
       if (!TokenCheck().has_same_tokens(text, passage)) {
         passage = text;  // A form feed sets a page label apart.
       }
+    }
+    if (!layout.margins.empty() && layout.margins.back().end == passage.size()) {
+      passage += '\n';  // A request and a backup may only have offsets within the text.
     }
     append_layout(passage, layout);
   }
