@@ -14,7 +14,7 @@ The plain body has a link's URL between its words, and other labels than the HTM
 
 ## Fix
 
-The plain body counts as it is, without bracketed links and images, and without any URL. A generated label is not compared. Currency and percent signs are words.
+The plain body counts as it is, without bracketed links and images, and without any URL. A generated label is not compared. Currency and percent signs are words, and `1.500` differs from `1,500`.
 Removing URLs and labels from both sides would drop a paragraph that shows another URL or date.
 
 ## Cost

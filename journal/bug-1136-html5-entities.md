@@ -23,3 +23,5 @@ None of 244 public e-mails and templates changed.
 ## Tests
 
 `test_html_has_the_words_that_a_browser_shows`, and `has_html5_entities_and_the_marks_that_css_raises`.
+
+The same tester found that a body with ISO-2022-JP only in `<meta>` stayed undecoded, because its bytes are valid UTF-8. Its escapes now count too, which `test_body_has_the_text_that_it_shows` checks.

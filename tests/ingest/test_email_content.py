@@ -57,6 +57,7 @@ def test_charset_includes_its_windows_extension(load_file, path, label, encoding
     ("content_type", "content", "expected_text"),
     [
         ("text/plain; charset=iso-2022-jp", "\x1b$B-!7@Ls\x1b(B", "①契約"),
+        (HTML, "<meta charset=iso-2022-jp>\x1b$B7@Ls\x1b(B", "契約"),
         (HTML, "<p>Buyer&#146;s &#128;5</p>", "Buyer’s €5"),
         (HTML, "<p><![if !supportLists]>(a) <![endif]>pay<!--> now<!-- > x --></p>", "(a) pay now"),
         (HTML, "<center>Seller</center><section>Buyer</section>pays", "Seller\n\nBuyer\n\npays"),
@@ -229,6 +230,7 @@ def test_paragraph_that_only_the_html_alternative_has_is_stored(load_part):
         ("30. Sign it before noon.", "<p>31. Sign it before noon.", 2),
         ("See https://example.com/a before noon.", "See https://example.com/b before noon.", 2),
         ("Pay $500 before noon.", "Pay €500 before noon.", 2),
+        ("Pay 1,500 before noon.", "Pay 1.500 before noon.", 2),
         ("Pay 5 more before noon.", "Pay 5% more before noon.", 2),
         ("Pay 5 % more before noon.", "Pay 5% more before noon.", 1),
     ],

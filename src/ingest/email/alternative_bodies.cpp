@@ -1,6 +1,7 @@
 #include "ingest/email/alternative_bodies.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
 #include <utf8proc.h>
 
 #include <algorithm>
@@ -27,11 +28,16 @@ bool is_unit_symbol(int32_t code_point) {
 // Each wide character is a word, because Chinese and Japanese lines may end anywhere. So is a unit's symbol.
 std::vector<uint64_t> hash_words(std::string_view text) {
   std::vector<uint64_t> hashes;
+  bool follows_digit = false;
   for (bool is_in_word = false; !text.empty();) {
     const int32_t code_point = consume_code_point(text);
+    const bool is_digit_separator = std::exchange(follows_digit, code_point >= '0' && code_point <= '9') &&
+                                    (code_point == '.' || code_point == ',') && !text.empty() &&
+                                    absl::ascii_isdigit(text.front());
     const utf8proc_category_t category = utf8proc_category(code_point);
     const bool is_symbol = is_unit_symbol(code_point);
-    if (!is_symbol && (category < UTF8PROC_CATEGORY_LU || category > UTF8PROC_CATEGORY_NO)) {
+    if (!is_symbol && !is_digit_separator &&
+        (category < UTF8PROC_CATEGORY_LU || category > UTF8PROC_CATEGORY_NO)) {
       is_in_word = false;
       continue;
     }

@@ -12,8 +12,8 @@ namespace driftless {
 
 // Returns the paragraphs and cells of alternatives that have three successive words, or all of fewer words,
 // which neither body nor an earlier such paragraph has. Symbols such as "€" and "%" are words. Case,
-// punctuation, the URLs that body has for links, and one of labels at the start of a paragraph do not count.
-// All texts are those of a TextBuilder, and the result refers to alternatives.
+// punctuation outside numbers, the URLs that body has for links, and one of labels at the start of a
+// paragraph do not count. All texts are those of a TextBuilder, and the result refers to alternatives.
 std::vector<std::string_view> list_missing_paragraphs(std::string_view body,
                                                       std::span<const std::string> alternatives,
                                                       const ListLabels& labels);

@@ -168,7 +168,7 @@ std::string convert_html_charset(std::string bytes) {
   std::string label;
   if (starts_with_any(bytes, {"\xFF\xFE", "\xFE\xFF"})) {
     label = "utf-16";
-  } else if (!is_valid_utf8(bytes)) {
+  } else if (!is_valid_utf8(bytes) || bytes.find("\x1B$") != std::string::npos) {
     const std::string head = absl::AsciiStrToLower(bytes.substr(0, kMaxHeadBytes));
     constexpr std::string_view kAttribute = "charset=";
     if (const size_t offset = head.find(kAttribute, head.find("<meta")); offset != std::string::npos) {

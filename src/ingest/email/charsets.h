@@ -14,7 +14,8 @@ void initialize_gmime();
 // own.
 std::optional<std::string> convert_charset(std::string bytes, const char* label);
 
-// Converts HTML that is not UTF-8 by its byte order mark or its <meta> element. Returns bytes if that fails.
+// Converts HTML that is not UTF-8, or has the escapes of ISO 2022, by its byte order mark or its <meta>
+// element. Returns bytes if that fails.
 std::string convert_html_charset(std::string bytes);
 
 // Decodes the encoded words (RFC 2047) of a header field's raw value. The result may have soft hyphens
