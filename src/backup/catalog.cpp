@@ -207,6 +207,9 @@ Result<BackupEntry> find_base_backup(ObjectStore& store, const std::string& clus
 }
 
 Result<std::string> begin_backup(ObjectStore& store, const proto::BackupStart& start) {
+  // This backup may fill the disk, and a prune must still be able to abort it.
+  DRIFTLESS_RETURN_IF_ERROR(store.create_object(std::string(kManifestPrefix) + kTemplateFileName,
+                                                encode_stored_message(make_aborting_manifest())));
   const Result<std::vector<std::string>> ids = list_backup_ids(store);
   DRIFTLESS_RETURN_IF_ERROR(ids);
   std::string id = fmt::format("{:0{}}-{}", ids->empty() ? 1 : parse_leading_number(ids->back()) + 1,
@@ -294,6 +297,12 @@ Result<proto::BackupManifestObject> commit_backup(ObjectStore& store, const std:
   return decide_backup(store, backup_id, manifest)
       .and_then(require_complete_backup)
       .map([](BackupEntry entry) { return std::move(entry.manifest); });
+}
+
+proto::BackupManifestObject make_aborting_manifest() {
+  proto::BackupManifestObject manifest;
+  manifest.set_is_aborted(true);
+  return manifest;
 }
 
 Result<BackupEntry> decide_backup(ObjectStore& store, const std::string& backup_id,

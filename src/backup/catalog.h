@@ -78,6 +78,8 @@ struct BackupProgress {
                                                                 proto::BackupManifestObject manifest,
                                                                 std::string_view model_bytes);
 
+proto::BackupManifestObject make_aborting_manifest();
+
 // Stores a manifest unless the backup has one, and returns the backup as it is afterwards.
 [[nodiscard]] Result<BackupEntry> decide_backup(ObjectStore& store, const std::string& backup_id,
                                                 const proto::BackupManifestObject& manifest);

@@ -30,7 +30,7 @@ class Prune {
     if (!result_.blocking_id.empty()) {
       return std::move(result_);
     }
-    // An unfinished backup needs a new object, so the others make room on a full disk first.
+    // Without a template, as in 0.3.0, an abort needs free space, so the other backups make room first.
     for (const bool is_unfinished : {false, true}) {
       const size_t removed_count = result_.removed_ids.size();
       for (const BackupEntry* entry : expired) {
@@ -111,9 +111,7 @@ class Prune {
 
   Status remove_backup(const BackupEntry& entry, bool is_latest) {
     if (entry.stage == BackupStage::kUnfinished) {
-      proto::BackupManifestObject abortion;
-      abortion.set_is_aborted(true);
-      const Result<BackupEntry> decided = decide_backup(store_, entry.id, abortion);
+      const Result<BackupEntry> decided = decide_backup(store_, entry.id, make_aborting_manifest());
       // The backup has finished after all, or another prune has removed it.
       if (decided ? decided->stage != BackupStage::kAborted : decided.error().code == ErrorCode::kNotFound) {
         return {};

@@ -85,13 +85,39 @@ def test_unfinished_backup_keeps_only_its_own_data_until_it_is_aborted(shared_cl
     assert len(directory_repository.list_backups()) == 1
 
 
+def simulate_full_disk(monkeypatch, directory):
+    """Make the write of each new object fail in later commands."""
+    preload_library(monkeypatch, REPOSITORY / "tests/support/disk_faults.c", directory)
+    os.symlink(f"sync .tmp- {errno.ENOSPC} 0", directory / "rule")
+    monkeypatch.setenv("DISK_FAULT_RULE", str(directory / "rule"))
+
+
+def test_prune_aborts_backups_on_a_full_disk(shared_cluster, directory_repository, tmp_path, monkeypatch):
+    kept_id, *unfinished_ids = create_backups(shared_cluster, directory_repository, 3)
+    for backup_id in unfinished_ids:
+        (directory_repository.path / "manifests" / backup_id).unlink()
+    packs = [find_pack(directory_repository, backup_id) for backup_id in unfinished_ids]
+    template_path = directory_repository.path / "manifests/template"
+    template = template_path.read_bytes()
+    with monkeypatch.context() as patch:
+        simulate_full_disk(patch, tmp_path)
+        template_path.write_bytes(template[:-1])
+        objects = directory_repository.read_objects()
+        result = prune(directory_repository, 1, "--abort-unfinished", check=False)
+        assert "No space left" in result.stderr and directory_repository.read_objects() == objects
+        template_path.write_bytes(template)
+        prune(directory_repository, 1, "--abort-unfinished")
+    assert not any(pack.exists() for pack in packs)
+    verify_backup(directory_repository, kept_id)
+    verify_backup(directory_repository, *create_backups(shared_cluster, directory_repository, 1))
+
+
 def test_prune_frees_space_on_a_full_disk(shared_cluster, directory_repository, tmp_path, monkeypatch):
     unfinished_id, *_ = create_backups(shared_cluster, directory_repository, 3)
     (directory_repository.path / "manifests" / unfinished_id).unlink()
+    (directory_repository.path / "manifests/template").unlink()  # As in a repository of 0.3.0.
     object_names = directory_repository.read_objects().keys()
-    preload_library(monkeypatch, REPOSITORY / "tests/support/disk_faults.c", tmp_path)
-    os.symlink(f"sync .tmp- {errno.ENOSPC} 0", tmp_path / "rule")  # Fails each new object.
-    monkeypatch.setenv("DISK_FAULT_RULE", str(tmp_path / "rule"))
+    simulate_full_disk(monkeypatch, tmp_path)
     result = prune(directory_repository, 1, check=False)
     assert object_names - directory_repository.read_objects().keys(), result.stderr
 

@@ -147,7 +147,7 @@ def test_scattered_changes_upload_at_most_two_percent(
 def test_verification_names_each_damaged_object(source, directory_repository, damage):
     directory_repository.create_backup(source)
     for name, content in directory_repository.read_objects().items():
-        if name.startswith(("started/", "driftless-")):
+        if name.startswith(("started/", "driftless-", "manifests/template")):
             continue
         path, middle = directory_repository.path / name, len(content) // 2
         path.write_bytes(

@@ -27,6 +27,26 @@ Status sync_path(const fs::path& path) {
   return directory && fsync(fileno(directory.get())) == 0 ? Status() : make_path_error("sync", path);
 }
 
+// Unlike a rename, a link replaces nothing. Returns true if path exists afterwards.
+bool link_file(const fs::path& source, const fs::path& path) {
+  return link(source.c_str(), path.c_str()) == 0 || errno == EEXIST;
+}
+
+Status write_new_file(const fs::path& path, std::string_view content) {
+  std::string temporary_path = path.string() + ".tmp-XXXXXX";
+  const FilePointer file(fdopen(mkostemp(temporary_path.data(), O_CLOEXEC), "wb"), std::fclose);
+  if (!file) {
+    return make_error(ErrorCode::kIoError, "cannot create {}: its directory is missing, full or not writable",
+                      path.string());
+  }
+  const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
+  if (std::fwrite(content.data(), 1, content.size(), file.get()) != content.size() ||
+      std::fflush(file.get()) != 0 || fsync(fileno(file.get())) != 0 || !link_file(temporary_path, path)) {
+    return make_path_error("write", path);
+  }
+  return {};
+}
+
 // The functions of common/files/file.h would report a slow repository as a hung disk of the node.
 class DirectoryStore final : public ObjectStore {
  public:
@@ -38,18 +58,12 @@ class DirectoryStore final : public ObjectStore {
     if (mkdir(path.parent_path().c_str(), S_IRWXU) == 0) {
       DRIFTLESS_RETURN_IF_ERROR(sync_path(root_));
     }
-    std::string temporary_path = path.string() + ".tmp-XXXXXX";
-    const FilePointer file(fdopen(mkostemp(temporary_path.data(), O_CLOEXEC), "wb"), std::fclose);
-    if (!file) {
-      return make_error(ErrorCode::kIoError,
-                        "cannot create {}: its directory is missing, full or not writable", path.string());
-    }
-    const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
-    // Unlike a rename, a link replaces nothing.
-    if (std::fwrite(content.data(), 1, content.size(), file.get()) != content.size() ||
-        std::fflush(file.get()) != 0 || fsync(fileno(file.get())) != 0 ||
-        (link(temporary_path.c_str(), path.c_str()) != 0 && errno != EEXIST)) {
-      return make_path_error("write", path);
+    if (Status status = write_new_file(path, content); !status) {
+      const fs::path template_name = fs::path(name).replace_filename(kTemplateFileName);
+      const Result<std::string> template_content = read_object(template_name, 0);
+      if (!template_content || *template_content != content || !link_file(root_ / template_name, path)) {
+        return status;
+      }
     }
     return sync_path(path.parent_path());
   }

@@ -17,6 +17,10 @@ namespace proto {
 class RepositoryLocation;
 }
 
+// A directory store needs no free space to create an object with the same content as this file of the same
+// directory.
+inline constexpr const char* kTemplateFileName = "template";
+
 // Thread-safe. Every call blocks, and sees the effect of each call that has returned. A name is FILE or
 // DIRECTORY/FILE.
 class ObjectStore {

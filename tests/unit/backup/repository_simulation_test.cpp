@@ -99,7 +99,8 @@ class RepositorySimulation {
     policy_ = {};
     ASSERT_EQ(prune_repository(store_, policy_, [] { return false; }).value().blocking_id, "");
     const proto::BackupManifestObject manifest = find_complete_backup(store_, id).value().manifest;
-    std::set<std::string> expected{kStartPrefix + id, kManifestPrefix + id, manifest.model_name()};
+    std::set<std::string> expected{kStartPrefix + id, kManifestPrefix + id, manifest.model_name(),
+                                   std::string(kManifestPrefix) + kTemplateFileName};
     for (const auto& shard : manifest.shards()) {
       expected.insert(shard.index_name());
       const proto::BackupShardIndex index = read_shard_index(store_, shard.index_name()).value();
