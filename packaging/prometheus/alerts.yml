@@ -40,6 +40,13 @@ groups:
         annotations:
           summary: "{{ $value }} members of etcd do not answer. Without a majority of them, no failed primary is replaced."
           action: "Start or replace the members that `driftless status` names."
+      - alert: DriftlessEtcdAlarm
+        expr: max(driftless_cluster_etcd_alarms) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd refuses writes, so no key is revoked and no failed primary is replaced."
+          action: "`driftless status` names the alarm. For NOSPACE, run `etcdctl compact` with the current revision and `etcdctl defrag`. For CORRUPT, replace the member that `etcdctl alarm list` names. Then run `etcdctl alarm disarm`."
       - alert: DriftlessNoActiveController
         expr: absent(driftless_controller_active == 1)
         for: 1m
@@ -73,6 +80,13 @@ groups:
         annotations:
           summary: "A storage failure took the replicas on {{ $labels.instance }} out."
           action: "Read the node's log. Free space, or replace the disk. The node retries by itself."
+      - alert: DriftlessTextsDamaged
+        expr: max(driftless_cluster_shards{condition="damaged"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have damaged texts that no other replica supplies, so reads of them, backups and erasures may fail."
+          action: "`driftless status` names the nodes, and their logs name the texts. Start the other replicas. If none has an intact copy, put the damaged file back from a copy, or write those passages again or delete them."
       - alert: DriftlessResourceShortage
         expr: max(driftless_cluster_shortages) > 0
         for: 2m

@@ -102,6 +102,22 @@ tests:
       - {expr: *lasting, eval_time: 6m, exp_samples: []}
       - {expr: *lasting, eval_time: 28m, exp_samples: []}
 
+  - name: damaged texts and an alarm of etcd fire while they last, and a repair of 2 minutes does not
+    interval: 1m
+    input_series:
+      - {series: 'driftless_cluster_shards{instance="a", condition="damaged"}', values: 0x1 1x1 0x5 1x9 0x5}
+      - {series: 'driftless_cluster_shards{instance="b", condition="damaged"}', values: 0x25}
+      - {series: 'driftless_cluster_etcd_alarms{instance="a"}', values: 0x9 1x9 0x5}
+      - {series: 'driftless_cluster_etcd_alarms{instance="b"}', values: 0x25}
+    promql_expr_test:
+      - expr: 'count(count_over_time(ALERTS{alertname=~"Driftless(TextsDamaged|EtcdAlarm)", alertstate="firing"}[10m]))'
+        eval_time: 9m
+        exp_samples: []
+      - expr: &needs_operator 'count(ALERTS{alertname=~"Driftless(TextsDamaged|EtcdAlarm)", alertstate="firing"})'
+        eval_time: 17m
+        exp_samples: [{value: 2}]
+      - {expr: *needs_operator, eval_time: 22m, exp_samples: []}
+
   - name: splits fire only once they make no progress
     interval: 5m
     input_series:

@@ -291,7 +291,7 @@ void ActiveTenure::advance_time(Duration elapsed) {
   if (Clock::now() >= next_metrics_time_ && !coordinator_->is_warming_up()) {
     next_metrics_time_ = Clock::now() + kMetricsInterval;
     publish_cluster_metrics(&coordinator_->get_model(), coordinator_->get_etcd_members(),
-                            coordinator_->list_shortages().size());
+                            coordinator_->list_shortages().size(), coordinator_->get_etcd_alarms().size());
   }
 }
 
@@ -299,6 +299,13 @@ void ActiveTenure::set_etcd_liveness(const std::vector<bool>& is_alive) {
   const MutexLock lock(mutex_);
   if (coordinator_) {
     coordinator_->set_etcd_members(list_etcd_members(options_, is_alive));
+  }
+}
+
+void ActiveTenure::set_etcd_alarms(std::set<std::string> alarms) {
+  const MutexLock lock(mutex_);
+  if (coordinator_) {
+    coordinator_->set_etcd_alarms(std::move(alarms));
   }
 }
 

@@ -59,6 +59,7 @@ class ActiveTenure {
 
   // Has one element for each of ControllerOptions::etcd_urls.
   void set_etcd_liveness(const std::vector<bool>& is_alive);
+  void set_etcd_alarms(std::set<std::string> alarms);
 
   // Whether etcd has failed or refused a transaction, which ends the tenure.
   bool has_failed() const { return has_failed_; }

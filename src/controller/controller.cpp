@@ -187,6 +187,12 @@ class Controller::State {
         if (const auto tenure = find_tenure()) {
           (*tenure)->set_etcd_liveness(is_alive);
         }
+        if (const auto member = std::ranges::find(is_alive, true); member != is_alive.end()) {
+          const auto alarms = etcd_->list_alarms(member - is_alive.begin());
+          if (const auto tenure = find_tenure(); tenure && alarms) {
+            (*tenure)->set_etcd_alarms(*alarms);
+          }
+        }
       }
     }
   }

@@ -42,12 +42,13 @@ void publish_shard_metrics(const ClusterModel& model) {
                                           : 1;
     condition_counts["moving"] += shard.record && !list_incoming_nodes(*shard.record).empty() ? 1 : 0;
     condition_counts["restoring"] += has_unfinished_restore(model, shard) ? 1 : 0;
+    condition_counts["damaged"] += list_nodes_with_unrepaired_texts(model, shard).empty() ? 0 : 1;
     grant_count += shard.repair_grants.size();
   }
   for (const auto& [state, count] : state_counts) {
     set_gauge("replicas", "Replicas by state", count, {{"state", std::string(state)}});
   }
-  for (const char* condition : {"excluded", "degraded", "unwritable", "moving", "restoring"}) {
+  for (const char* condition : {"excluded", "degraded", "unwritable", "moving", "restoring", "damaged"}) {
     set_gauge("shards", "Shards by condition", condition_counts[condition], {{"condition", condition}});
   }
   set_gauge("repair_grants", "Replicas that may repair now", grant_count);
@@ -71,7 +72,7 @@ void publish_zone_metrics(const ClusterModel& model, std::span<const EtcdMemberS
 }  // namespace
 
 void publish_cluster_metrics(const ClusterModel* active_model, std::span<const EtcdMemberState> etcd_members,
-                             size_t shortage_count) {
+                             size_t shortage_count, size_t etcd_alarm_count) {
   // It is 1 only while the other gauges describe the cluster.
   prometheus::Gauge& active_gauge = get_gauge("controller_active", "1 on the active controller");
   if (active_model == nullptr) {
@@ -106,6 +107,7 @@ void publish_cluster_metrics(const ClusterModel* active_model, std::span<const E
                 model.cluster.shard_count() - splits.switched);
   set_gauge("dead_etcd_members", "Members of etcd that do not answer the active controller",
             std::ranges::count(etcd_members, false, &EtcdMemberState::is_alive));
+  set_gauge("etcd_alarms", "Kinds of alarms for which etcd refuses writes", etcd_alarm_count);
   active_gauge.Set(active_model == nullptr ? 0 : 1);
 }
 

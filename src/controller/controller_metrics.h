@@ -7,6 +7,6 @@ namespace driftless {
 
 // model is null when a tenure has ended, or has not begun.
 void publish_cluster_metrics(const ClusterModel* model, std::span<const EtcdMemberState> etcd_members = {},
-                             size_t shortage_count = 0);
+                             size_t shortage_count = 0, size_t etcd_alarm_count = 0);
 
 }  // namespace driftless

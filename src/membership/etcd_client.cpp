@@ -1,8 +1,10 @@
 #include "membership/etcd_client.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "common/json.h"
 
@@ -135,6 +137,24 @@ std::vector<bool> EtcdClient::probe_members() {
     is_alive.push_back(reply || reply.error().code == ErrorCode::kUnauthenticated);
   }
   return is_alive;
+}
+
+// Unlike /v3/maintenance/alarm, this method appends nothing to etcd's log.
+Result<std::set<std::string>> EtcdClient::list_alarms(size_t member_index) {
+  const auto reply =
+      post_to(endpoints_[member_index], {"POST", "/v3/maintenance/status", "{}"}, kReadTimeout);
+  DRIFTLESS_RETURN_IF_ERROR(reply);
+  std::set<std::string> alarms;
+  if (const json::value* errors = find_field(*reply, "/errors"); errors != nullptr && errors->is_array()) {
+    // An alarm has the form "memberID:1 alarm:NOSPACE ".
+    for (const json::value& error : errors->get_array()) {
+      const std::pair<std::string, std::string> parts = absl::StrSplit(read_text(error, ""), "alarm:");
+      if (!parts.second.empty()) {
+        alarms.emplace(absl::StripAsciiWhitespace(parts.second));
+      }
+    }
+  }
+  return alarms;
 }
 
 Status EtcdClient::renew_token(const Endpoint& endpoint) {

@@ -6,6 +6,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -86,6 +87,9 @@ class EtcdClient {
 
   // Returns, for each URL, whether its member responds and has a leader.
   std::vector<bool> probe_members();
+  // Returns the names of the whole cluster's alarms, such as NOSPACE, from the member at that index of the
+  // URLs. etcd refuses writes while it has one.
+  [[nodiscard]] Result<std::set<std::string>> list_alarms(size_t member_index);
 
  private:
   struct Endpoint {

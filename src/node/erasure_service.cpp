@@ -27,6 +27,8 @@ constexpr Duration kCommitTimeout = seconds(5);
 constexpr seconds kRetryInterval = std::chrono::minutes(30);
 constexpr Duration kDiskSpaceRetryDelay = seconds(30);
 constexpr size_t kMaxRememberedRequestCount = 1024;
+constexpr const char* kUnrepairedTextsNote =
+    "; damaged texts have no intact copy: start the other replicas, or rewrite or delete their passages";
 
 proto::ErasureWait make_wait(const std::string& reason, const std::set<ShardId>& shards = {}) {
   proto::ErasureWait wait;
@@ -334,7 +336,7 @@ Status ErasureService::wait_for_targets(
     const std::function<Result<bool>(ShardStore&, LogPosition)>& is_ready) {
   std::vector<Target> targets = pass.targets;
   do {
-    std::set<ShardId> shards;
+    std::map<std::string, std::set<ShardId>> shards_by_reason;
     for (Target& target : std::exchange(targets, {})) {
       const Result<bool> is_finished =
           target.data->access_store([&](ShardStore& store) { return is_ready(store, target.position); });
@@ -346,14 +348,19 @@ Status ErasureService::wait_for_targets(
       }
       DRIFTLESS_RETURN_IF_ERROR(is_finished);
       if (!*is_finished) {
-        shards.insert(target.data->store->get_shard());
+        const char* note = target.data->vectors->has_unrepaired_texts() ? kUnrepairedTextsNote : "";
+        shards_by_reason[reason + note].insert(target.data->store->get_shard());
         targets.push_back(std::move(target));
       }
     }
     if (targets.empty()) {
       return {};
     }
-    publish_waits({make_wait(reason, shards)});
+    Waits waits;
+    for (const auto& [full_reason, shards] : shards_by_reason) {
+      waits.push_back(make_wait(full_reason, shards));
+    }
+    publish_waits(std::move(waits));
   } while (sleep_for(kPassPollInterval));
   return make_stopping_error();
 }

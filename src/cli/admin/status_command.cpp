@@ -150,6 +150,14 @@ void print_shards(const json::array& shards) {
     if (const json::value* command = shard.as_object().if_contains("unblock_command")) {
       fmt::print("       to give up the disks that it waits for: {}\n", format_text(*command));
     }
+    if (const json::value* nodes = shard.as_object().if_contains("nodes_with_unrepaired_texts")) {
+      std::vector<std::string> names;
+      std::ranges::transform(nodes->as_array(), std::back_inserter(names), format_text);
+      fmt::print(
+          "       damaged texts on {} have no intact copy: start the other replicas, or rewrite or delete "
+          "their passages\n",
+          format_names(names));
+    }
   }
 }
 
@@ -178,6 +186,13 @@ void print_state(const json::object& state) {
   }
   if (const json::value* members = state.if_contains("etcd_members")) {
     print_members("etcd members", members->as_array());
+  }
+  if (const json::value* alarms = state.if_contains("etcd_alarms")) {
+    for (const json::value& alarm : alarms->as_array()) {
+      fmt::print(
+          "etcd alarm    {}: etcd refuses writes, so no key is revoked and no failed primary is replaced\n",
+          format_text(alarm));
+    }
   }
   if (state.contains("cluster_version")) {
     print_releases(state);

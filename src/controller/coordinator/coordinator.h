@@ -81,6 +81,8 @@ class Coordinator {
   // Only the reports on the zones use these.
   void set_etcd_members(std::vector<EtcdMemberState> members) { etcd_members_ = std::move(members); }
   const std::vector<EtcdMemberState>& get_etcd_members() const { return etcd_members_; }
+  void set_etcd_alarms(std::set<std::string> alarms) { etcd_alarms_ = std::move(alarms); }
+  const std::set<std::string>& get_etcd_alarms() const { return etcd_alarms_; }
 
  private:
   // In coordinator_heartbeats.cpp.
@@ -130,6 +132,7 @@ class Coordinator {
   std::vector<std::vector<std::string>> initial_placement_;            // By shard.
   mutable ReplicaMovePlanner move_planner_{options_.rebuild_timeout};  // It caches its target.
   std::vector<EtcdMemberState> etcd_members_;
+  std::set<std::string> etcd_alarms_;
 
   ViewVersion view_version_ = 1;
   ViewVersion member_removal_version_ = 1;

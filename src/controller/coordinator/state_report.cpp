@@ -102,6 +102,9 @@ void add_shard_details(const ClusterModel& model, const ShardState& shard, json:
       details["replicas"].at(index).as_object()["repair"] = std::move(repair);
     }
   }
+  if (const std::vector<std::string> nodes = list_nodes_with_unrepaired_texts(model, shard); !nodes.empty()) {
+    details["nodes_with_unrepaired_texts"] = json::value_from(nodes);
+  }
   if (has_unfinished_restore(model, shard)) {
     details.emplace("blocked_reason", kUnfinishedRestoreMessage);
     details["searchable"] = false;
@@ -251,6 +254,18 @@ bool has_unfinished_restore(const ClusterModel& model, const ShardState& shard) 
   });
 }
 
+std::vector<std::string> list_nodes_with_unrepaired_texts(const ClusterModel& model,
+                                                          const ShardState& shard) {
+  std::vector<std::string> nodes;
+  for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
+    const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.get_id());
+    if (status != nullptr && status->vectors().has_unrepaired_texts()) {
+      nodes.push_back(replica.node());
+    }
+  }
+  return nodes;
+}
+
 proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
                                                  std::string_view controller_name) {
   const ClusterModel& model = coordinator.get_model();
@@ -266,6 +281,7 @@ proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
   add_node_details(model, coordinator.get_options().rebuild_timeout, state["nodes"].as_array());
   state["shortages"] = json::value_from(coordinator.list_shortages());
   state["etcd_members"] = format_etcd_members(coordinator);
+  state["etcd_alarms"] = json::value_from(coordinator.get_etcd_alarms());
   state["zones"] = format_zones(coordinator);
   state["upgrade"] = format_upgrade(model);
   state["release_upgrade"] = format_release_upgrade(model);

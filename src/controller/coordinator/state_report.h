@@ -8,6 +8,7 @@
 namespace driftless {
 
 bool has_unfinished_restore(const ClusterModel& model, const ShardState& shard);
+std::vector<std::string> list_nodes_with_unrepaired_texts(const ClusterModel& model, const ShardState& shard);
 
 proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
                                                  std::string_view controller_name);

@@ -30,6 +30,7 @@ bool TextRepair::run_step(bool is_scrubbed) {
     next_version_ = 0;
     uses_slow_timeout_ &= !has_repaired_all_;
     replica_.has_intact_texts = is_pass_scrubbed_ && has_repaired_all_;
+    replica_.has_unrepaired_texts = !has_repaired_all_;
     if (has_repaired_all_ && !replica_.store->get_state().has_text_digests() &&
         replica_.hooks.on_missing_digests) {
       replica_.hooks.on_missing_digests();
@@ -51,6 +52,7 @@ bool TextRepair::run_step(bool is_scrubbed) {
   if (!unrepaired || !unrepaired->empty()) {
     next_pass_time_ = Clock::now() + kRetryDelay;
     replica_.has_intact_texts = has_repaired_all_ = false;
+    replica_.has_unrepaired_texts = true;
   }
   return true;
 }

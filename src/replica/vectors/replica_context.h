@@ -117,7 +117,9 @@ class ReplicaContext {
   const ShardId shard;
   std::shared_ptr<ShardStore> store;
   VectorReplicaHooks hooks;
-  std::atomic<bool> has_intact_texts = false;  // See VectorReport.
+  // See VectorReport.
+  std::atomic<bool> has_intact_texts = false;
+  std::atomic<bool> has_unrepaired_texts = false;
 
  private:
   mutable Mutex mutex_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "replica/vectors/digest_check.h"
 #include "replication/batch_passages.h"
 
@@ -137,10 +138,15 @@ void VectorReplica::release_snapshots(LogPosition end_position) const {
 proto::VectorReport VectorReplica::get_report() const {
   proto::VectorReport report;
   report.set_has_intact_texts(context_->has_intact_texts);
+  report.set_has_unrepaired_texts(has_unrepaired_texts() && has_cluster_version(ClusterVersion::kRelease040));
   for (const auto& space : list_spaces()) {
     space->get_published().add_to_report(report);
   }
   return report;
+}
+
+bool VectorReplica::has_unrepaired_texts() const {
+  return context_->has_unrepaired_texts;
 }
 
 void VectorReplica::close() {

@@ -37,6 +37,8 @@ class VectorReplica {
 
   // Never reports REPLICA_RECOVERING, which only the log can tell.
   proto::VectorReport get_report() const;
+  // See VectorReport. Unlike that field, it does not depend on the cluster version.
+  bool has_unrepaired_texts() const;
 
   // Waits for the background work in progress. Afterwards, neither the store nor the hooks are used.
   virtual void close();
