@@ -36,7 +36,7 @@ A limit belongs in the fault model only if no fix is possible. A model checked e
 | A majority of the file systems is rolled back | [Bug 1.18](bug-1-18-outdated-majority.md#what-stays-open), and [bug 32.1](bug-32-01-files-restored-in-place.md) for logs that are overwritten in place |
 | etcd is restored together with an old disk, or to before a placement | [Below](#etcd-and-a-disk-from-the-past) |
 | A majority is declared lost, but keeps running | [Bug 1.18](bug-1-18-outdated-majority.md#what-stays-open) |
-| One such node, or its clone, while shard 0 accepts no writes | [Below](#a-silent-node-while-shard-0-accepts-no-writes), and only in part |
+| One such node, or its clone, while shard 0 accepts no writes | [Below](#a-silent-node-while-shard-0-accepts-no-writes) |
 | A clone of a node that is cut off with a second one | [Bug 1.17](bug-1-17-two-processes-under-one-name.md#what-stays-open) |
 | A copy of the cluster gets a `--lost` | [Bug 63.2](bug-63-02-clone-stops-the-original.md) |
 | All clocks of a gateway stop | [Bug 3.18](bug-3-18-key-lease-clocks.md) |
@@ -57,19 +57,20 @@ some disks are set back to the copies, and every process that knows more stays a
 
 For a copy from before a shard's first placement, the first run is the first start of a new cluster. For voters that return with empty disks, [bug 1.8](bug-1-08-empty-replica-confirms-restored-etcd.md) has the run that must recover.
 
-This covers an etcd whose disks are set back. `etcdutl snapshot restore` writes a new Raft log, so a controller might notice it, and then wait for every node. That [was not built](etcd-restore.md), because it
-misses the other kind of restore. So a narrower limit may be possible.
+A restore by `etcdutl snapshot restore` can be noticed, because it writes a new Raft log. In a trial with etcd 3.4.23 and the same flags, the Raft index fell from 34 to 4, while the cluster ID, the member ID, the term and
+the revision stayed. But noticing it does not separate the runs. Let the first also lose etcd's disks in the crash, so that both restore the same snapshot with the same command. The first has only failures of the fault model: a restored etcd,
+a power loss, and one node that never returns. Its shards must recover from a majority of their disks (R22, R31). A controller that waited for every node after such a restore would need a `--lost` there, so that was not built.
 
 ### A silent node while shard 0 accepts no writes
 
 The writes of its shard [have to wait](unfenced-scans.md#one-outage-cannot-be-removed), since no floor can tell the gateways of its eviction. `--lost` ends that wait. A true declaration and a false one give the controller the same
 messages, and the side that is cut off gets the same ones as in a healthy cluster. So both sides serve.
 
-Two parts of that row have no such argument:
+Two parts of that row had no such argument. A change of the controller prolonged the outdated answers, which was [bug 1190](bug-1190-owed-floor.md). And every clone ended the wait like a declaration, which was
+[bug 1191](bug-1191-clone-ends-the-wait-for-a-floor.md). That entry has the argument for the clones that still do.
 
-- A restart that looks like the same disk also ends the wait, and a current clone looks like one. Waiting for the floor instead would be safe, and would stop that shard's writes until shard 0 returns or an operator acts.
-- Only the active controller remembers the floor that it still owes, in its `FloorLedger`. If it changes before shard 0 returns, the outdated answers continue until the node reaches a peer or a controller.
-  Storing that floor in the shard's record would end them with shard 0's return.
+These arguments put a majority of shard 0 on the side that is cut off, so they show that the row cannot go. They do not show that no variant of it can. If shard 0 reaches the controller and only fails to commit, its replicas could be
+told to stop confirming floors. That was not tried.
 
 ### False messages
 

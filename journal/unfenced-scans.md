@@ -169,7 +169,7 @@ report does not count after a restore in the model, although it can in the produ
 - A split must leave the floors in shard 0. A new shard's floor is unknown until the controller requests it, so it fences meanwhile. A split's entries are global.
 - A change of any floor repeated all searches in progress. That showed in the tail, and [zone-loss.md](zone-loss.md) has the fix.
 - Conflicts are tested after the scan, so a query pays for two. Where most queries conflict, as on small shards under heavy writes, a node could fence from the start.
-- A floor that an activation did not wait for is remembered only by its tenure. Storing it in the shard's record would narrow the limit in `guarantees.md`.
+- A floor that an activation did not wait for was remembered only by its tenure. [Bug 1190](bug-1190-owed-floor.md) has the fix.
 
 ## Independent review
 

@@ -125,6 +125,21 @@ bool LogSurvey::has_stopped(const proto::ShardMember& member) const {
                                     !is_replaced(node) && !may_serve_later_epoch);
 }
 
+bool LogSurvey::is_clone_awaited(const proto::ShardMember& reader) const {
+  const std::string& node = reader.node();
+  const auto* report = find_report(node);
+  if (report == nullptr || report->incarnation() == reader.incarnation() || is_declared_lost(node)) {
+    return false;
+  }
+  const bool may_be_running = is_in_sync(activated_.members(), node, reader.incarnation())
+                                  ? get_predecessor_state(node) == proto::Predecessor::STATE_UNKNOWN
+                                  : evidence_.history == ActivationHistory::kUncertain &&
+                                        report->predecessor().state() == proto::Predecessor::STATE_UNKNOWN;
+  return may_be_running && has_quorum(activated_.members(), [&](const proto::ShardMember& member) {
+           return is_serving(member.node());
+         });
+}
+
 bool LogSurvey::can_old_quorum_survive(const std::vector<std::string>& in_sync_nodes) const {
   const auto may_serve = [&](const proto::ShardMember& member) {
     return member.is_in_sync() && !has_stopped(member) &&

@@ -30,6 +30,10 @@ class LogSurvey {
   bool is_reader_replaced(const proto::ShardMember& reader) const;
   // Whether the incarnation is declared lost, or its node has restarted on the same data directory.
   bool has_stopped(const proto::ShardMember& member) const;
+  // Whether an activation needs the floor although the reader's node has restarted. A process that has found
+  // neither the reader's shutdown nor the end of its process may run on a clone of its block device. False if
+  // the reader is declared lost, or if the shard has no serving majority, so that its reads would wait too.
+  bool is_clone_awaited(const proto::ShardMember& reader) const;
   // Whether the in-sync incarnations of the activated epoch can still form a read quorum after in_sync_nodes
   // have learned of the next one. A restart on the same data directory shows that an incarnation has stopped.
   bool can_old_quorum_survive(const std::vector<std::string>& in_sync_nodes) const;

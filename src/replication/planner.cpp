@@ -188,17 +188,18 @@ class Planner {
     // An epoch that etcd has lost may have had further readers.
     if (!evidence_.floor || evidence_.floor->stored_floor >= Epoch{current_.epoch()} ||
         (readers.empty() && evidence_.history == ActivationHistory::kComplete)) {
-      return is_prepared ? activate_epoch() : ShardPlan{};
+      return is_prepared ? activate_epoch(get_owed_floor(current_)) : ShardPlan{};
     }
     ShardPlan plan;
     if (is_prepared && evidence_.floor->is_floor_shard_down) {
       NodeList running_nodes;
       for (const proto::ShardMember& reader : readers) {
-        if (!survey_.has_stopped(reader)) {
+        if (!survey_.has_stopped(reader) || survey_.is_clone_awaited(reader)) {
           running_nodes.push_back(reader.node());
         }
       }
-      plan = running_nodes.empty() ? activate_epoch() : ShardPlan{.reason = describe_readers(running_nodes)};
+      plan = running_nodes.empty() ? activate_epoch(Epoch{current_.epoch()})
+                                   : ShardPlan{.reason = describe_readers(running_nodes)};
     }
     // A reader that is alive is about to report the epoch, which saves the floor.
     plan.needs_floor =
@@ -220,9 +221,9 @@ class Planner {
         fmt::join(nodes, ", "));
   }
 
-  ShardPlan activate_epoch() const {
+  ShardPlan activate_epoch(Epoch owed_floor) const {
     proto::ShardConfiguration next = current_;
-    next.clear_readers();
+    reset_readers(evidence_.floor && evidence_.floor->stored_floor < owed_floor ? owed_floor : Epoch{}, next);
     next.mutable_activated()->set_epoch(current_.epoch());
     *next.mutable_activated()->mutable_members() = current_.members();
     next.mutable_activated()->set_position(primary_report_.prepared_position());

@@ -45,4 +45,16 @@ std::vector<proto::ShardMember> list_uninformed_readers(const proto::ShardConfig
   return readers;
 }
 
+Epoch get_owed_floor(const proto::ShardConfiguration& configuration) {
+  const auto record = std::ranges::find(configuration.readers(), false, &proto::ShardMember::is_in_sync);
+  return Epoch{record == configuration.readers().end() ? 0 : record->incarnation()};
+}
+
+void reset_readers(Epoch owed_floor, proto::ShardConfiguration& next) {
+  next.clear_readers();
+  if (owed_floor != Epoch{}) {
+    next.add_readers()->set_incarnation(to_underlying(owed_floor));
+  }
+}
+
 }  // namespace driftless

@@ -16,4 +16,10 @@ void inherit_readers(const proto::ShardConfiguration& current, const LogSurvey& 
 std::vector<proto::ShardMember> list_uninformed_readers(const proto::ShardConfiguration& current,
                                                         const ReplicaReports& reports);
 
+// Returns the last epoch that was activated without waiting for its floor, or zero. It may be stored by now.
+Epoch get_owed_floor(const proto::ShardConfiguration& configuration);
+
+// Replaces the readers of next, an activation, by the record of owed_floor, unless that is zero.
+void reset_readers(Epoch owed_floor, proto::ShardConfiguration& next);
+
 }  // namespace driftless

@@ -294,6 +294,15 @@ check_removal "fence of a reader that has reported its eviction" --unfenced-scan
 replace_text replication/planner.cpp '!survey_.has_stopped(reader)' 'false'
 check_removal "waiting for a silent reader while the floor shard is down" --unfenced-scans
 
+replace_text replication/planner.cpp ' || survey_.is_clone_awaited(reader)' ''
+check_removal "waiting for a reader that may be cloned" --unfenced-scans
+
+replace_text replication/planner.cpp 'activate_epoch(Epoch{current_.epoch()})' 'activate_epoch(Epoch{})'
+check_removal "record of an owed floor" --unfenced-scans
+
+replace_text replication/planner.cpp 'activate_epoch(get_owed_floor(current_))' 'activate_epoch(Epoch{})'
+check_removal "owed floor in a later activation" --unfenced-scans
+
 replace_text replication/planner.cpp 'is_prepared && evidence_.floor->is_floor_shard_down' 'false'
 check_removal "restart of a shard while the floor shard is down" --unfenced-scans
 

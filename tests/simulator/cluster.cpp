@@ -4,6 +4,7 @@
 
 #include "placement/floor_shard.h"
 #include "replication/configuration.h"
+#include "replication/readers.h"
 
 namespace driftless::simulator {
 namespace {
@@ -135,10 +136,15 @@ void Cluster::replace_disk(const std::string& node, const DiskImage& image) {
     informed_incarnations_.emplace(replica->get_report().incarnation(), replica->get_report().epoch());
   }
   get_node(node).kill_process();
+  cloned_incarnations_.erase(node);
   if (image.get_last_position() == LogPosition{}) {
     control_plane_->erase_stored_view(node);
   } else if (!is_outdated_copy(image) && !image.owner.is_copy()) {
-    replaced_incarnations_.erase(node);  // A current clone of the block device looks like a restart.
+    // A current clone of the block device looks like a restart.
+    if (image.owner.state() == proto::Predecessor::STATE_UNKNOWN) {
+      cloned_incarnations_[node] = replaced_incarnations_[node];
+    }
+    replaced_incarnations_.erase(node);
   } else if (image.owner.state() != proto::Predecessor::STATE_UNKNOWN) {
     replaced_incarnations_[node].erase(image.owner.incarnation());
   }
@@ -243,6 +249,7 @@ void Cluster::check_transition(const proto::ShardConfiguration& next) {
     statistics_.membership_change_count += change_count;
     check_old_read_quorum(next);
     check_replaced_readers(next);
+    max_owed_floor_ = std::max(max_owed_floor_, get_owed_floor(next));
   }
 }
 
@@ -268,8 +275,15 @@ void Cluster::check_replaced_readers(const proto::ShardConfiguration& next) {
       floor_shard_.get_max_stored_floor() >= Epoch{next.epoch()}) {
     return;
   }
+  const bool has_serving_majority =
+      has_quorum(configuration_.activated().members(), [&](const proto::ShardMember& member) {
+        return member.is_in_sync() && is_in_sync(next.members(), member.node(), member.incarnation());
+      });
   for (const proto::ShardMember& member : configuration_.activated().members()) {
-    require(!member.is_in_sync() || !replaced_incarnations_[member.node()].contains(member.incarnation()) ||
+    const bool may_be_running =
+        replaced_incarnations_[member.node()].contains(member.incarnation()) ||
+        (has_serving_majority && cloned_incarnations_[member.node()].contains(member.incarnation()));
+    require(!member.is_in_sync() || !may_be_running ||
                 is_in_sync(next.members(), member.node(), member.incarnation()) ||
                 std::ranges::count(declared_nodes_, member.node()) != 0 ||
                 informed_incarnations_.contains({member.incarnation(), next.epoch()}),

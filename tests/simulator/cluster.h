@@ -94,6 +94,8 @@ class Cluster {
   const std::vector<std::string>& get_node_names() const { return node_names_; }
   const std::vector<std::string>& get_controller_names() const { return controller_names_; }
   ControlPlane& get_control_plane() { return *control_plane_; }
+  // The last epoch that was activated without waiting for its floor.
+  Epoch get_max_owed_floor() const { return max_owed_floor_; }
   // These two require OptionalFaults::has_unfenced_scans.
   FloorShard& get_floor_shard() { return floor_shard_; }
   SearchGateway& get_search_gateway(FloorSource source) {
@@ -169,6 +171,9 @@ class Cluster {
   // By node, while it has only received empty, outdated or copied disks. They stand for processes paused
   // elsewhere.
   std::map<std::string, std::set<Incarnation>> replaced_incarnations_;
+  // The same for a node whose last disk was a current clone of its block device.
+  std::map<std::string, std::set<Incarnation>> cloned_incarnations_;
+  Epoch max_owed_floor_{};
   // Each of those incarnations, with the last epoch that it knew.
   std::set<std::pair<Incarnation, uint64_t>> informed_incarnations_;
   std::vector<std::string> declared_nodes_;

@@ -552,6 +552,10 @@ class RandomRun {
   }
 
   void check_unfenced_searches() {
+    const Epoch owed_floor = cluster_.get_max_owed_floor();
+    require(cluster_.run_until(
+                [&] { return cluster_.get_floor_shard().get_max_stored_floor() >= owed_floor; }, seconds(1)),
+            "stale unfenced read: the floor {} is not stored after healing", owed_floor);
     for (const auto& name : cluster_.get_desired_nodes()) {
       const uint64_t read_count = cluster_.get_statistics().unfenced_read_count;
       for (int attempt = 0; cluster_.get_statistics().unfenced_read_count == read_count; ++attempt) {

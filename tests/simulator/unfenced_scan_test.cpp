@@ -62,6 +62,21 @@ class UnfencedScan : public Scenario {
     return restore_etcd;
   }
 
+  // The next process finds this state of its predecessor. With STATE_UNKNOWN, it stands for a clone.
+  void stop_process(const std::string& node, proto::Predecessor::State state) {
+    cluster->replace_disk(node, get_image(node).create_copy(/*is_file_copy=*/false, state));
+  }
+
+  // c keeps running, and misses kPut.
+  void evict_without_floor(size_t node_count = 3) {
+    start_with_floors(node_count);
+    cluster->get_floor_shard().set_down(true);
+    cluster->isolate_nodes({"c"});
+    cluster->run_for(seconds(2));
+    cluster->declare_lost("c");
+    ASSERT_TRUE(write_to("a", kPut, seconds(10)));
+  }
+
   // Returns a request that changes another passage than kPut does.
   static std::string find_other_request() {
     std::string request_id = "y";
@@ -215,7 +230,7 @@ TEST_F(UnfencedScan, empty_replacement_does_not_stop_a_replica_whose_admission_a
 
 TEST_F(UnfencedScan, restart_stops_a_replica_whose_admission_a_restore_has_lost) {
   const auto restore_etcd = admit_isolated_replica();
-  get_node("c").kill_process();
+  stop_process("c", proto::Predecessor::STATE_EXITED);
   cluster->get_network().restore_links();
   cut_floor_shard_from_controller();
   restore_etcd();
@@ -364,6 +379,104 @@ TEST_F(UnfencedScan, empty_replacement_does_not_show_that_a_replica_has_stopped)
   EXPECT_FALSE(write_to("a", kPut, seconds(10)));
   cluster->get_floor_shard().set_down(false);
   expect_recovery_with({kPut});
+}
+
+TEST_F(UnfencedScan, next_controller_stores_an_owed_floor_without_reports_of_the_shard) {
+  evict_without_floor();
+  get_node("a").kill_process();
+  get_node("b").kill_process();
+  cluster->get_control_plane().restart_controller(0);
+  cluster->get_floor_shard().set_down(false);
+  cluster->run_for(seconds(8));
+  EXPECT_FALSE(can_search_unfenced("c"));
+}
+
+TEST_F(UnfencedScan, owed_floor_outlasts_later_activations_and_a_restore_of_etcd) {
+  evict_without_floor(4);
+  cluster->set_desired_nodes({"a", "b", "d"});
+  wait_for_serving_nodes({"a", "b", "d"});
+  const auto restore_etcd = cluster->get_control_plane().save_etcd_snapshot();
+  cluster->run_for(seconds(2));
+  restore_etcd();
+  cluster->get_floor_shard().set_down(false);
+  cluster->run_for(seconds(8));
+  EXPECT_FALSE(can_search_unfenced("c"));
+  wait_for_unfenced_search("d");
+}
+
+TEST_F(UnfencedScan, change_of_the_controller_raises_no_floor_that_is_not_owed) {
+  evict_without_floor();
+  cluster->get_floor_shard().set_down(false);
+  expect_recovery_with({kPut});
+  const Epoch floor = cluster->get_floor_shard().get_max_stored_floor();
+  ASSERT_LT(floor, Epoch{get_configuration().epoch()});
+  EXPECT_TRUE(get_configuration().readers().empty());
+  cluster->get_control_plane().restart_controller(0);
+  cluster->run_for(seconds(8));
+  EXPECT_EQ(cluster->get_floor_shard().get_max_stored_floor(), floor);
+}
+
+TEST_F(UnfencedScan, clone_does_not_show_that_a_replica_has_stopped) {
+  for (const bool is_declared_lost : {false, true}) {
+    start_with_floors();
+    cluster->get_floor_shard().set_down(true);
+    stop_process("c", proto::Predecessor::STATE_UNKNOWN);
+    get_node("c").start_process();
+    cluster->run_for(seconds(2));
+    EXPECT_FALSE(write_to("a", kPut, seconds(10)));
+    EXPECT_TRUE(read_from("b", seconds(1), ReadKind::kScan));
+    EXPECT_EQ(cluster->get_control_plane().find_active_model()->get_shard(ShardId{0}).awaited_nodes,
+              NodeList{"c"});
+    if (is_declared_lost) {
+      cluster->declare_lost("c");
+    } else {
+      cluster->get_floor_shard().set_down(false);
+    }
+    expect_recovery_with({kPut});
+  }
+}
+
+TEST_F(UnfencedScan, crash_of_a_clone_does_not_show_that_the_original_has_stopped) {
+  start_with_floors();
+  cluster->get_floor_shard().set_down(true);
+  for (const auto state : {proto::Predecessor::STATE_UNKNOWN, proto::Predecessor::STATE_EXITED}) {
+    stop_process("c", state);
+    get_node("c").start_process();
+    cluster->run_for(seconds(2));
+    EXPECT_FALSE(write_to("a", kPut, seconds(10)));
+  }
+}
+
+TEST_F(UnfencedScan, clone_does_not_stop_a_replica_whose_admission_a_restore_has_lost) {
+  const auto restore_etcd = admit_isolated_replica();
+  stop_process("c", proto::Predecessor::STATE_UNKNOWN);
+  cluster->get_network().restore_links();
+  cut_floor_shard_from_controller();
+  restore_etcd();
+  get_node("c").start_process();
+  cluster->run_for(seconds(12));
+  EXPECT_FALSE(write_to_primary(kPut));
+  expect_recovery_with({"initial"});
+}
+
+TEST_F(UnfencedScan, process_that_is_known_to_have_ended_needs_no_floor) {
+  for (const auto state : {proto::Predecessor::STATE_EXITED, proto::Predecessor::STATE_SHUT_DOWN}) {
+    start_with_floors();
+    cluster->get_floor_shard().set_down(true);
+    stop_process("c", state);
+    get_node("c").start_process();
+    expect_recovery_with({"initial"});
+  }
+}
+
+TEST_F(UnfencedScan, reboot_that_stops_the_reads_ends_the_wait_for_a_clone) {
+  start_with_floors();
+  cluster->get_floor_shard().set_down(true);
+  restart_node("c");
+  cluster->run_for(seconds(5));
+  ASSERT_FALSE(is_serving("c"));
+  restart_node("b");
+  expect_recovery_with({"initial"});
 }
 
 TEST_F(UnfencedScan, paused_replica_fences_until_its_pause_is_confirmed) {

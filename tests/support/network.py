@@ -112,6 +112,22 @@ class PartitionableCluster(Cluster):
             self.update_process(name, pid=self._children[name].pid)
             self._stopped_names.discard(name)
 
+    def start_copy(self, name, host_name):
+        """Start a second process of the running node, on a copy of its directory and beside host_name."""
+        process, host = self.get_process(name), self._hosts[host_name]
+        directory = f"{process['data_directory']}-copy"
+        self.pause_processes(name)
+        shutil.copytree(process["data_directory"], directory)
+        self.resume_processes(name)
+        argv = [
+            argument.replace(process["data_directory"], directory).replace(
+                self._hosts[name].address, host.address
+            )
+            for argument in process["argv"]
+        ]
+        with open(f"{process['log_file']}.copy", "ab") as log:
+            return subprocess.Popen(host.command_prefix + argv, stdout=log, stderr=log)
+
     def is_running(self, name):
         if name in getattr(self, "_children", {}):
             return self._children[name].poll() is None

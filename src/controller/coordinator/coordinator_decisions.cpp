@@ -10,6 +10,7 @@
 #include "controller/planning/upgrade_plan.h"
 #include "replication/configuration.h"
 #include "replication/planner.h"
+#include "replication/readers.h"
 
 namespace driftless {
 namespace {
@@ -307,6 +308,7 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
     const proto::ShardConfiguration& configuration = record.shard().configuration();
     ShardState& state = model_.shards.at(configuration.shard());
     track_inheritance(state, configuration, is_inherited || (!state.record && options_.is_cluster_inherited));
+    model_.floors.record_owed_floor(ShardId{configuration.shard()}, get_owed_floor(configuration));
     if (configuration.activated().epoch() !=
         (state.record ? state.record->configuration().activated().epoch() : 0)) {
       activations_.erase(std::exchange(state.activation_version, ++view_version_));

@@ -64,8 +64,13 @@ void FloorLedger::record_plan(ShardId id, const ShardPlan& plan) {
   }
 }
 
+void FloorLedger::record_owed_floor(ShardId id, Epoch floor) {
+  is_request_stale_ |= std::exchange(get_shard(id).owed_floor, floor) != floor;
+}
+
 void FloorLedger::remove_shard(ShardId shard) {
   get_shard(shard).issued_epoch = {};
+  get_shard(shard).owed_floor = {};
   waiting_shards_.erase(shard);
   is_request_stale_ = true;
 }
@@ -86,12 +91,14 @@ bool FloorLedger::update_request() {
   }
   proto::EpochFloors request;
   for (int number = 0; const ShardFloor& shard : shards_) {
-    // Each request has the last issued epoch, because it also makes an unknown floor known.
+    // Only a request with the last issued epoch may make an unknown floor known.
     const bool is_unknown = has_report_ && shard.stored_floor == Epoch{} && shard.issued_epoch != Epoch{};
-    if (is_unknown || waiting_shards_.contains(ShardId{static_cast<uint32_t>(number)})) {
+    const bool needs_issued_epoch =
+        is_unknown || waiting_shards_.contains(ShardId{static_cast<uint32_t>(number)});
+    if (needs_issued_epoch || (shard.stored_floor != Epoch{} && shard.stored_floor < shard.owed_floor)) {
       request.set_history(to_underlying(history_));
       request.mutable_epochs()->Resize(number, 0);
-      request.add_epochs(to_underlying(shard.issued_epoch));
+      request.add_epochs(to_underlying(needs_issued_epoch ? shard.issued_epoch : shard.owed_floor));
     }
     ++number;
   }

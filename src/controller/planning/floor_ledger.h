@@ -22,6 +22,8 @@ class FloorLedger {
   void record_report(const proto::EpochFloors& floors);
   // Takes the result of each planning of a shard that has a floor.
   void record_plan(ShardId shard, const ShardPlan& plan);
+  // Takes get_owed_floor() of each configuration in etcd, whichever tenure has stored it.
+  void record_owed_floor(ShardId shard, Epoch floor);
 
   // Its floor is never requested again.
   void remove_shard(ShardId shard);
@@ -38,6 +40,7 @@ class FloorLedger {
   struct ShardFloor {
     Epoch issued_epoch{};  // Zero until the tenure knows the shard's last epoch.
     Epoch required_floor{};
+    Epoch owed_floor{};
     Epoch stored_floor{};  // In history_.
   };
 

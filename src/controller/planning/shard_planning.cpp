@@ -1,6 +1,7 @@
 #include "controller/planning/shard_planning.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "controller/planning/lost_nodes.h"
 #include "controller/planning/node_reachability.h"
@@ -8,6 +9,7 @@
 #include "controller/planning/slow_members.h"
 #include "replication/configuration.h"
 #include "replication/log_survey.h"
+#include "replication/readers.h"
 
 namespace driftless {
 namespace {
@@ -124,8 +126,12 @@ std::vector<std::string> list_awaited_nodes(const ClusterModel& model, const Sha
   // These come last, so that the result prefers a disk that is known to be gone to one that may return.
   const ShardEvidence evidence = collect_evidence(model, shard, reports);
   const LogSurvey survey(shard.record->configuration(), reports, evidence);
-  for (const auto& [node, report] : reports) {
-    if (survey.is_replaced(node)) {
+  const std::vector<proto::ShardMember> readers =
+      list_uninformed_readers(shard.record->configuration(), reports);
+  for (const std::string& node : reports | std::views::keys) {
+    if (survey.is_replaced(node) || std::ranges::any_of(readers, [&](const proto::ShardMember& reader) {
+          return reader.node() == node && survey.is_clone_awaited(reader);
+        })) {
       nodes.push_back(node);
     }
   }
