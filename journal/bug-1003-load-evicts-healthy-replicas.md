@@ -43,6 +43,9 @@ Three nodes on ten shared cores loaded 75,000 to 83,000 passages a second into 4
 
 The load at full size was not repeated.
 
+The [spare apply thread](bug-209-large-deletes-share-an-entry.md) does not help here, because every shard has a large entry before the put. Beside 4,000 searches/s, the slowest put of three runs took 8.5 to 9.1 s without it,
+and 6.0 to 10 s with it, where one got a 503. Those runs loaded 122,000 to 173,000 passages in 45 s without it, and 81,000 to 132,000 with it. The machine's load average varied from 70 to 225, so that difference may be noise.
+
 ## Cost
 
 Both parts need cluster version 2. A load starts with 2 MiB a primary, and doubles that with each round trip. A shard that loses its majority can delay the large writes of other shards by 2 s, once.

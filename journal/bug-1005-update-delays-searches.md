@@ -41,6 +41,8 @@ The update on full nodes was not repeated, so it is unknown whether its 195 epoc
 
 ## Cost
 
+With 6 shards, the update of 400,000 passages took 15.4 and 16.4 s before the limit for the node, and 14.4 and 17.6 s with it.
+
 Without searches, the same cluster updated about 43,000 passages a second. Any search in the last second now selects the paced rate, even on a node with idle cores.
 
 ## Tests
