@@ -371,12 +371,7 @@ replace_text replication/replica.cpp 'UnstableSuffix{base_position, stable_posit
 replace_text replication/replica.cpp 'base_position <= stable_position ?' 'true ?'
 check_removal "stable snapshot for a scan without a fence" --unfenced-scans
 
-replace_text replication/replica_log.cpp 'entries.push_back(slots_[index].entry);
-    }
-  }
-  return entries;' '}
-  }
-  return entries;'
+replace_text replication/replica_log.cpp 'entries.push_back(entry);' ''
 check_removal "test of the unstable entries" --unfenced-scans
 
 replace_text replica/scan/write_conflicts.cpp 'hit_keys.insert(get_routing_key(hit.id))' 'hit_keys.insert(hit.id)'
@@ -492,7 +487,7 @@ replace_text controller/planning/release_upgrade.cpp 'std::min(upgrade.common_ve
 replace_text controller/planning/release_upgrade.cpp 'max_version == version' 'false'
 check_upgrade_removal "support of every member before a finalization"
 
-replace_text controller/planning/release_upgrade.cpp 'state.sequence == 0 &&' 'false &&'
+replace_text controller/planning/release_upgrade.cpp 'state.sequence == 0)' 'false)'
 check_upgrade_removal "reports to a new controller before a finalization"
 
 replace_text controller/coordinator/coordinator_heartbeats.cpp 'check_member_release(model_, request)' 'Status()'
