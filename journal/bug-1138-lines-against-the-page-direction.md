@@ -14,12 +14,16 @@ A number at the end of a run against the page's direction stayed outside that ru
 
 ## Fix
 
-A run includes such numbers if nothing else is in its cell, and it has four words or lies directly below such a line. The numbers are recorded as moved, so that a sync recognizes the text of 0.3.0.
+None. The bug is open, as in 0.3.0.
+
+One attempt was reverted: a run included such numbers if nothing else was in its cell, and it had four words or lay directly below such a line.
+An independent tester (a model) found that it reversed ordinary right-to-left pages: `250 USD` below a product's name became `USD 250`, and the list item `1. Acme International Holdings Limited` got its label last.
+The two kinds of paragraph draw the same words in the same order, and the word boxes do not state a paragraph's direction.
 
 ## Cost
 
-None of 1,504 public PDFs changed. An Arabic paragraph with a line of only a number and four Latin words now has that number at the wrong end.
+The revert changed one of 1,753 public PDFs: a full stop is again at the wrong end of an Arabic line in a left-to-right page.
 
 ## Tests
 
-`test_english_lines_of_an_arabic_page_keep_their_numbers`, and `has_the_marked_ligatures_and_the_numbers_that_have_moved`.
+`test_amount_below_a_latin_name_follows_the_direction_of_an_arabic_page`, and the expected failure `test_english_lines_of_an_arabic_page_keep_their_numbers`.

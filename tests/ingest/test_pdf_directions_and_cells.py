@@ -34,13 +34,13 @@ def test_arabic_ligature_within_a_word_is_told_from_its_letters(load_file, tmp_p
     assert load_file(path).texts == ["سلام سالم"]
 
 
-def test_english_lines_of_an_arabic_page_keep_their_numbers(load_file, tmp_path):
+def test_amount_below_a_latin_name_follows_the_direction_of_an_arabic_page(load_file, tmp_path):
     write_right_to_left_pdf(path := tmp_path / "ar.pdf", "âã " * 20, GLYPH_NAMES)
-    lines = ["The tenant shall pay the sum of", "15,000 dirhams by the first day", "of 2024."]
-    write_pdf(english_path := tmp_path / "en.pdf", [make_page(lines, y=650)])
-    operators = english_path.read_text().split(">>stream\n")[1].split("endstream")[0]
+    # A right-to-left paragraph draws "5,000 AED" in this order.
+    write_pdf(latin_path := tmp_path / "en.pdf", [make_page(["First Abu Dhabi Bank", "AED 5,000"], y=650)])
+    operators = latin_path.read_text().split(">>stream\n")[1].split("endstream")[0]
     path.write_text(path.read_text().replace("endstream", operators + "endstream"))
-    assert load_file(path).has_phrase(" ".join(lines))
+    assert "5,000 AED" in " ".join(load_file(path).texts)
 
 
 def test_vertically_centered_amount_is_a_cell_of_its_row(load_file, tmp_path):

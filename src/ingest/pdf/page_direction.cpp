@@ -20,9 +20,6 @@ namespace {
 constexpr auto kDoubleAlefSequences = std::to_array<std::pair<absl::string_view, absl::string_view>>(
     {{"اال", "الا"}, {"األ", "الأ"}, {"اإل", "الإ"}, {"اآل", "الآ"}, {"إال", "إلا"}, {"أال", "ألا"}});
 
-// Fewer words against the page's direction may be a name or a unit in a sentence that follows it.
-constexpr ptrdiff_t kMinOppositeLineWordCount = 4;
-
 enum class Direction : uint8_t { kNeutral, kLeftToRight, kRightToLeft };
 
 int get_bidi_class(int32_t code_point) {
@@ -192,42 +189,17 @@ bool mirror_right_to_left_page(PageWords& page) {
   return true;
 }
 
-OppositeLines reorder_opposite_runs(std::span<WordBox> words, bool is_page_mirrored,
-                                    bool follows_opposite_line) {
+void reorder_opposite_runs(std::span<WordBox> words, bool is_page_mirrored) {
   const Direction page_direction = is_page_mirrored ? Direction::kRightToLeft : Direction::kLeftToRight;
   const auto is_opposite = [&](const WordBox& word) {
     const Direction direction = find_direction(word.text);
     return direction != page_direction && direction != Direction::kNeutral;
   };
-  const auto is_cell_edge = [&](auto word) {
-    return word == words.begin() || word == words.end() ||
-           word->box.left - std::prev(word)->box.right > word->box.get_height();
-  };
-  const auto is_neutral = [](const WordBox& word) {
-    return find_direction(word.text) == Direction::kNeutral;
-  };
-  OppositeLines lines;
   for (auto begin = std::ranges::find_if(words, is_opposite); begin != words.end();) {
     auto end = std::find_if(begin, words.end(),
                             [&](const WordBox& word) { return find_direction(word.text) == page_direction; });
     while (!is_opposite(*std::prev(end))) {
       --end;
-    }
-    auto line_begin = begin;
-    auto line_end = end;
-    while (!is_cell_edge(line_begin) && is_neutral(*std::prev(line_begin))) {
-      --line_begin;
-    }
-    while (!is_cell_edge(line_end) && is_neutral(*line_end)) {
-      ++line_end;
-    }
-    if (is_cell_edge(line_begin) && is_cell_edge(line_end) &&
-        (follows_opposite_line || std::count_if(begin, end, is_opposite) >= kMinOppositeLineWordCount)) {
-      lines.has_line = true;
-      std::for_each(line_begin, begin, [&](const WordBox& word) { lines.leading_text += word.text; });
-      std::for_each(end, line_end, [&](const WordBox& word) { lines.trailing_text += word.text; });
-      begin = line_begin;
-      end = line_end;
     }
     const float edge_sum = begin->box.left + std::prev(end)->box.right;
     std::reverse(begin, end);
@@ -236,7 +208,6 @@ OppositeLines reorder_opposite_runs(std::span<WordBox> words, bool is_page_mirro
     }
     begin = std::find_if(end, words.end(), is_opposite);
   }
-  return lines;
 }
 
 std::optional<std::string> move_numbers_behind_opposite_runs(std::string_view line, bool is_page_mirrored) {
@@ -249,10 +220,6 @@ std::optional<std::string> move_numbers_behind_opposite_runs(std::string_view li
     return direction != page_direction && direction != Direction::kNeutral;
   };
   std::vector<std::string> words = absl::StrSplit(std::string(line), ' ');
-  if (std::ranges::count_if(words, is_opposite) >= kMinOppositeLineWordCount &&
-      std::ranges::count(words, page_direction, find_direction) == 0) {
-    return std::nullopt;  // The whole line has that direction.
-  }
   bool has_moved = false;
   for (auto begin = std::ranges::find_if(words, is_opposite); begin != words.end();) {
     auto end = std::find_if(begin, words.end(),

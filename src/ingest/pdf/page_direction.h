@@ -19,18 +19,9 @@ std::vector<std::string> make_page_upright(PageWords& page);
 // page, and returns true.
 bool mirror_right_to_left_page(PageWords& page);
 
-// What reorder_opposite_runs() has found in a row.
-struct OppositeLines {
-  bool has_line = false;  // A cell or column has only words against the page's direction, apart from numbers.
-  std::string leading_text;  // The numbers and signs that were at the start of such a line, and at its end.
-  std::string trailing_text;
-};
-
 // The words of a line ascend by their left edges. Puts each run of words that goes against the page's
-// direction in reading order, and mirrors their boxes within the run. A run includes the numbers at its ends
-// if nothing else is in its cell, and it either has four words or follows such a line.
-OppositeLines reorder_opposite_runs(std::span<WordBox> words, bool is_page_mirrored,
-                                    bool follows_opposite_line = false);
+// direction in reading order, and mirrors their boxes within the run.
+void reorder_opposite_runs(std::span<WordBox> words, bool is_page_mirrored);
 
 // In right-to-left text, "10 Windows" and "Windows 10" are drawn alike, and the former function gives the
 // first. Returns line with the second order, or nothing if no number precedes such a run.

@@ -27,7 +27,6 @@ struct Row {
   std::span<const WordBox> words;
   PageBox box;  // As in PdfLine.
   float space_width = 0;
-  OppositeLines opposite_lines;
 };
 
 // Returns the top and bottom of the word with the median height, counting bytes.
@@ -141,14 +140,9 @@ std::vector<Row> group_rows(std::span<WordBox> words, bool is_mirrored) {
       return first.box.left < second.box.left;
     });
     const std::span row_words(begin, std::unique(begin, end, is_overprinted));
+    reorder_opposite_runs(row_words, is_mirrored);
     const PageBox box = measure_words(row_words);
-    const bool follows_opposite_line = !rows.empty() && rows.back().opposite_lines.has_line &&
-                                       box.top > rows.back().box.top &&
-                                       box.top - rows.back().box.bottom < box.get_height() &&
-                                       box.left < rows.back().box.right && box.right > rows.back().box.left;
-    OppositeLines opposite_lines = reorder_opposite_runs(row_words, is_mirrored, follows_opposite_line);
-    rows.push_back({row_words, box, measure_space_width(row_words, kMaxLetterGap * box.get_height()),
-                    std::move(opposite_lines)});
+    rows.push_back({row_words, box, measure_space_width(row_words, kMaxLetterGap * box.get_height())});
     begin = end;
   }
   return rows;
@@ -399,7 +393,6 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
   bool has_unmarked_ligature = false;
   for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
     const Row& row = rows[row_index];
-    page.moved_text += row.opposite_lines.leading_text;
     for (size_t begin = 0, end = 1; begin < row.words.size(); ++end) {
       if (end == row.words.size() || starts_cell(rows, row_index, end, begin)) {
         has_unmarked_ligature |=
@@ -407,7 +400,6 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
         begin = end;
       }
     }
-    page.moved_text += row.opposite_lines.trailing_text;
   }
   attach_separate_labels(page.lines);
   if (!value_text.empty()) {

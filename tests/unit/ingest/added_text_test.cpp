@@ -74,11 +74,10 @@ TEST(AddedTextTest, has_the_superscript_within_a_note_of_a_word_file) {
   EXPECT_EQ(read_word_document(parts).value().document.added_text, "7");
 }
 
-TEST(AddedTextTest, has_the_marked_ligatures_and_the_numbers_that_have_moved) {
-  const StructuredText document = read_pdf_pages({format_word_boxes(72, 100, "م\U0010FF27س مس مس مس مس") +
-                                                  format_word_boxes(72, 200, "pay the sum of 15,000")});
+TEST(AddedTextTest, has_the_marked_ligatures) {
+  const StructuredText document = read_pdf_pages({format_word_boxes(72, 100, "م\U0010FF27س مس مس مس مس")});
   EXPECT_THAT(document.text, testing::HasSubstr("سلام"));
-  EXPECT_EQ(document.added_text, "ل15,000");
+  EXPECT_EQ(document.added_text, "ل");
   EXPECT_EQ(document.omitted_text, document.added_text);
 }
 
