@@ -24,3 +24,8 @@ Writing it anew with its own line ends was tried first, and reproduced only 112 
 ## Tests
 
 `tests/unit/ingest/attachment_hashes_test.cpp`.
+
+## Regression of the first fix
+
+An independent tester (a model) found that an attached e-mail was refused if its first line is no header field, such as `Microsoft Mail Internet Headers Version 2.0`. GMime skips that line only within another e-mail.
+The reader now drops such lines, and still hashes all bytes. Parsing what GMime writes would change the line ends, and so the hashes, of nested attachments.

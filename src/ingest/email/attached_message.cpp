@@ -51,4 +51,17 @@ std::optional<std::string_view> find_attached_message(std::string_view file_byte
   return file_bytes.substr(begin, end - begin - (file_bytes[end - 1] == '\r' ? 1 : 0));
 }
 
+std::string_view skip_message_preamble(std::string_view bytes) {
+  while (!bytes.empty()) {
+    const std::string_view line = bytes.substr(0, bytes.find('\n'));
+    const size_t name_size = line.find_first_of(": \t");
+    const size_t colon_offset = line.find_first_not_of(" \t", name_size);
+    if (name_size != 0 && colon_offset != std::string_view::npos && line[colon_offset] == ':') {
+      break;
+    }
+    bytes.remove_prefix(std::min(line.size() + 1, bytes.size()));
+  }
+  return bytes;
+}
+
 }  // namespace driftless

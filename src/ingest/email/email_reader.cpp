@@ -215,10 +215,12 @@ class MessageReader {
     std::string bytes(
         find_attached_message(file_bytes_, offset, boundary_, serialized_bytes).value_or(serialized_bytes));
     // A bounce may quote only header fields, which count as truncated without the blank line that GMime adds.
-    const bool has_body =
-        bytes.find("\n\n") != std::string::npos || bytes.find("\n\r\n") != std::string::npos;
-    return has_body ? add_attachment(part, std::move(bytes))
-                    : add_attachment(part, std::move(serialized_bytes), std::move(bytes));
+    std::string content(skip_message_preamble(bytes));
+    if (content.find("\n\n") == std::string::npos && content.find("\n\r\n") == std::string::npos) {
+      content = std::move(serialized_bytes);
+    }
+    return content == bytes ? add_attachment(part, std::move(bytes))
+                            : add_attachment(part, std::move(content), std::move(bytes));
   }
 
   Status read_multipart(GMimeMultipart* multipart, size_t depth, bool is_preferred) {

@@ -33,6 +33,14 @@ TEST(AttachmentHashesTest, attached_email_without_a_body_is_read) {
   EXPECT_EQ(contents.attachment_hashes.at("b.eml"), compute_sha256("Subject: Bid"));
 }
 
+TEST(AttachmentHashesTest, attached_email_with_a_line_before_its_header_is_read) {
+  const std::string bytes = "Microsoft Mail Internet Headers Version 2.0\r\nSubject: Bid\r\n\r\nWe bid.";
+  const FileContents contents =
+      convert_document_bytes("a.eml", attach_bytes("message/rfc822; name=b.eml", bytes)).value();
+  EXPECT_TRUE(contents.documents.at(1).passages.has_value());
+  EXPECT_EQ(contents.attachment_hashes.at("b.eml"), compute_sha256(bytes));
+}
+
 TEST(AttachmentHashesTest, nested_text_has_the_hash_of_its_bytes_before_their_conversion) {
   const std::string text = "M\xC3\xBCller\r\nbids.\r\n";
   const std::string email = attach_bytes("text/plain; charset=iso-8859-1; name=b.txt", text);
