@@ -23,3 +23,16 @@ None of 244 public e-mails and templates changed. Reading them took 0.29 s befor
 ## Tests
 
 `test_html_has_the_words_that_a_browser_shows`, and `has_html5_entities_and_the_marks_that_css_raises`.
+
+## Regressions of the first fix
+
+An independent tester (a model) found four inputs whose live text left its sentence or was split. Each rule is narrower now:
+
+| Input | Rule |
+|---|---|
+| `.price span:last-child` undoes the strike of `.price span` | An unsupported selector undoes a strike or a vertical alignment for every element that it may match. Struck text then stays, as under 0.3.0. |
+| `:is(del, span, s) ins` struck each `span` | A comma within parentheses or brackets separates no selectors. |
+| The flex items `$`, `1,500` and `.00` became three words | Flex items are blocks only with a gap, `justify-content: space-*` or a column direction. Margins do not count. |
+| `vertical-align: super` made a note of `30` in `within 30 days` | Text that CSS raises is a superscript only if no white space precedes it. |
+
+None of 352 public e-mails and templates changed.

@@ -37,6 +37,27 @@ std::string remove_css_comments(std::string_view css) {
   return result;
 }
 
+// Removes the text within parentheses and brackets, which may have commas and spaces.
+std::string remove_selector_arguments(std::string_view selector_list) {
+  std::string result;
+  size_t depth = 0;
+  for (const char byte : selector_list) {
+    if (depth == 0) {
+      result += byte;
+    }
+    depth =
+        byte == '(' || byte == '[' ? depth + 1 : depth - ((byte == ')' || byte == ']') && depth != 0 ? 1 : 0);
+  }
+  return result;
+}
+
+// Returns the name, classes and ID with which the last compound of selector starts, or "*".
+std::string_view find_selector_subject(std::string_view selector) {
+  selector.remove_prefix(selector.find_last_of(" \t\r\n>+~") + 1);
+  selector = selector.substr(0, selector.find_first_of(":["));
+  return selector.empty() ? "*" : selector;
+}
+
 bool has_class(std::string_view classes, std::string_view name) {
   const absl::string_view list(classes.data(), std::min(classes.size(), kMaxClassBytes));
   return absl::c_linear_search(absl::StrSplit(list, absl::ByAnyChar(" \t\r\n")),
@@ -107,10 +128,17 @@ CssCascade::Declarations CssCascade::parse_declarations(std::string_view css) {
     if (name == "display") {
       // "none" does not count, because hidden text is stored too.
       if (const int effects = select_effect(kBlock, {"block", "flex", "grid", "table", "list-item"}) |
-                              select_effect(kBlockChildren, {"flex", "grid", "inline-flex", "inline-grid"});
+                              select_effect(kBlockChildren, {"grid", "inline-grid"}) |
+                              select_effect(kFlex, {"flex", "inline-flex"});
           effects != 0 || starts_with_any(value, {"inline", "contents", "initial", "unset", "revert"})) {
         set_effects(kDisplay, effects);
       }
+    } else if (name == "flex-direction" || name == "flex-flow") {
+      set_effects(kFlexDirection, select_effect(kSpacedItems, {"column"}));
+    } else if (name == "justify-content") {
+      set_effects(kJustifyContent, select_effect(kSpacedItems, {"space-"}));
+    } else if (name == "gap" || name == "column-gap") {
+      set_effects(kGap, value.find_first_of("123456789") != std::string_view::npos ? kSpacedItems : 0);
     } else if (name == "float") {
       set_effects(kFloat, select_effect(kBlock, {"right"}));  // A large initial floats left of its word.
     } else if (name == "text-decoration" || name == "text-decoration-line") {
@@ -136,36 +164,50 @@ void CssCascade::merge_declarations(const Declarations& later, uint32_t added_pr
 }
 
 void CssCascade::add_rules(std::string_view selector_list, const Declarations& declarations) {
-  if (std::ranges::none_of(declarations, &Declaration::priority)) {
+  Declarations resets;
+  for (const Property property : {kDecoration, kLineThrough, kVerticalAlign}) {
+    if (const auto [effects, priority] = declarations[property]; priority != 0 && effects == 0) {
+      // The selector's specificity is unknown, so it outranks that of any other.
+      resets[property].priority = priority + kStyleAttributePriority / 2;
+    }
+  }
+  const std::string selectors = remove_selector_arguments(selector_list);
+  for (const absl::string_view piece : absl::StrSplit(selectors, ',')) {
+    const std::string_view selector = trim_white_space({piece.data(), piece.size()});
+    if (selector.find_first_of(":[+~") == std::string_view::npos) {
+      add_rule(selector, declarations);
+    } else {
+      add_rule(find_selector_subject(selector), resets);
+    }
+  }
+}
+
+void CssCascade::add_rule(std::string_view selector, const Declarations& declarations) {
+  const bool is_neutral = std::ranges::none_of(declarations, &Declaration::effects);
+  if (std::ranges::none_of(declarations, &Declaration::priority) ||
+      (is_neutral ? neutral_rule_count_ : rules_.size() - neutral_rule_count_) == kMaxRuleCount ||
+      selector.size() > kMaxSelectorBytes) {
     return;
   }
-  const bool is_neutral = std::ranges::none_of(declarations, &Declaration::effects);
-  for (const absl::string_view selector :
-       absl::StrSplit(absl::string_view(selector_list.data(), selector_list.size()), ',')) {
-    if ((is_neutral ? neutral_rule_count_ : rules_.size() - neutral_rule_count_) == kMaxRuleCount ||
-        selector.size() > kMaxSelectorBytes) {
+  const std::vector<std::string> tokens =
+      absl::StrSplit(absl::StrReplaceAll(std::string(selector), {{">", " > "}}), absl::ByAnyChar(" \t\r\n"),
+                     absl::SkipEmpty());
+  if (tokens.empty() || tokens.size() > kMaxCompoundCount || tokens.front() == ">" || tokens.back() == ">") {
+    return;
+  }
+  neutral_rule_count_ += is_neutral ? 1 : 0;
+  Rule& rule = rules_.emplace_back(Rule{.declarations = declarations});
+  for (const std::string& token : tokens) {
+    if (token == ">") {
+      rule.child_mask |= 1U << rule.compounds.size();
       continue;
     }
-    const std::vector<std::string> tokens = absl::StrSplit(absl::StrReplaceAll(selector, {{">", " > "}}),
-                                                           absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
-    if (tokens.empty() || tokens.size() > kMaxCompoundCount || tokens.front() == ">" ||
-        tokens.back() == ">") {
-      continue;
-    }
-    neutral_rule_count_ += is_neutral ? 1 : 0;
-    Rule& rule = rules_.emplace_back(Rule{.declarations = declarations});
-    for (const std::string& token : tokens) {
-      if (token == ">") {
-        rule.child_mask |= 1U << rule.compounds.size();
-        continue;
-      }
-      rule.specificity += std::ranges::count(token, '#') * kIdPriority +
-                          std::ranges::count(token, '.') * kClassPriority +
-                          (absl::ascii_isalpha(token.front()) ? 1 : 0);
-      // Only the name of an element ignores case.
-      const size_t name_size = std::min(token.find_first_of(".#"), token.size());
-      rule.compounds.push_back(absl::AsciiStrToLower(token.substr(0, name_size)) + token.substr(name_size));
-    }
+    rule.specificity += std::ranges::count(token, '#') * kIdPriority +
+                        std::ranges::count(token, '.') * kClassPriority +
+                        (absl::ascii_isalpha(token.front()) ? 1 : 0);
+    // Only the name of an element ignores case.
+    const size_t name_size = std::min(token.find_first_of(".#"), token.size());
+    rule.compounds.push_back(absl::AsciiStrToLower(token.substr(0, name_size)) + token.substr(name_size));
   }
 }
 
@@ -194,8 +236,8 @@ CssStyle CssCascade::match_element(const HtmlElement& element, MatchStates& matc
     return std::ranges::any_of(winners,
                                [&](const Declaration& winner) { return (winner.effects & effect) != 0; });
   };
-  return {has_effect(kBlock), has_effect(kBlockChildren), has_effect(kStruck), has_effect(kSuperscript),
-          has_effect(kSubscript)};
+  return {has_effect(kBlock), has_effect(kBlockChildren) || (has_effect(kFlex) && has_effect(kSpacedItems)),
+          has_effect(kStruck), has_effect(kSuperscript), has_effect(kSubscript)};
 }
 
 }  // namespace driftless

@@ -252,6 +252,11 @@ struct HtmlHandler {
         // Release 0.3.0 left it in its sentence.
         builder.add_omitted_text(text);
         builder.record_added_text(text);
+      } else if (style.is_superscript && !style.has_sup_element &&
+                 (follows_white_space || trim_white_space(text).data() != text.data())) {
+        // CSS also raises ordinary words. Unlike those, a note mark touches the text before it.
+        builder.append_text(text);
+        builder.end_word();
       } else if (style.is_superscript) {
         const size_t added_bytes = builder.get_added_text().size();
         builder.append_superscript(text);
@@ -261,6 +266,7 @@ struct HtmlHandler {
       } else {
         builder.append_text(text);
       }
+      follows_white_space = is_blank(text) || !text.ends_with(trim_white_space(text));
     }
     text.clear();
     entity_text.clear();
@@ -275,6 +281,7 @@ struct HtmlHandler {
   std::string label;                           // Of a list item, until its text starts.
   std::string entity_text;                     // If text ends with an entity that still lacks its semicolon.
   bool follows_ampersand = false;
+  bool follows_white_space = false;
   CssCascade cascade;
   size_t row_depth = 0;
   bool is_too_deep = false;
