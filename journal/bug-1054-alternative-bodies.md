@@ -38,3 +38,8 @@ The test is `test_html_has_the_words_that_a_browser_shows`.
 
 Still open: selectors with attributes, pseudo-classes or siblings, and a style sheet after its elements. They need the whole tree, and the reader has only a stream of tags. That was not tried.
 The expected failure is `test_block_of_a_sibling_selector_joins_no_words`.
+
+## A link at the start of a passage
+
+An independent tester (a model) found that such a link was not recorded, because a request may not have the offset 0. It now counts from after its opening bracket.
+The missed phrases across generated links fell from 23 to 6 of 1,681. The three that were examined have the cut before a bare URL or after the opening bracket, which is still open.

@@ -46,6 +46,13 @@ def test_phrase_matches_once_with_or_without_a_link(load_bodies, link, has_html,
     assert counts == [int(is_skipped), 1, 1]
 
 
+def test_phrase_skips_a_link_at_the_start_of_a_passage(load_bodies):
+    link = f"<https://example.com/?url={'x' * 730}>"
+    document = load_bodies(plain=f"It {'hereby ' * 200}accepts the terms {link} without any reservation.")
+    assert document.texts[-1].startswith(link)
+    assert document.has_phrase("the terms without any reservation")
+
+
 def test_phrase_skips_no_url_that_the_html_shows(load_bodies):
     text = "See https://example.com/a for details."
     assert not load_bodies(plain=text, html=f"<p>{text}").has_phrase("see for details")

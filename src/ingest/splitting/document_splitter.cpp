@@ -190,11 +190,18 @@ Outline find_body_outline(const StructuredText& document) {
 std::vector<MarginRange> select_margins(const StructuredText& document, size_t begin, size_t end) {
   std::vector<MarginRange> selected;
   const auto offset = static_cast<uint32_t>(begin);
-  for (auto margin = std::ranges::upper_bound(document.inline_margins, offset, {}, &MarginRange::begin);
+  for (auto margin = std::ranges::lower_bound(document.inline_margins, offset, {}, &MarginRange::begin);
        margin != document.inline_margins.end() && margin->begin < end && margin->end < document.text.size();
        ++margin) {
-    if (margin->end < end || end - begin < kMaxCutBytes) {
-      selected.push_back({margin->begin - offset, std::min<uint32_t>(margin->end, end) - offset});
+    // A request may not have the offset 0, so a link at the passage's start counts from after its bracket.
+    const MarginRange range{std::max<uint32_t>(margin->begin - offset, 1),
+                            std::min<uint32_t>(margin->end, end) - offset};
+    const bool has_valid_begin =
+        margin->begin != offset ||
+        (offset != 0 && range.end > 1 &&
+         starts_with_any(std::string_view(document.text).substr(offset), {"<", "(", "["}));
+    if (has_valid_begin && (margin->end < end || end - begin < kMaxCutBytes)) {
+      selected.push_back(range);
     }
   }
   return selected;
