@@ -37,3 +37,9 @@ an unchanged file. The binary needs libgsf.
 
 `tests/ingest/test_word_embedded_files.py`, `test_listnum_fields_have_their_numbers`, `test_scanned_page_fails_the_load_and_the_other_pages_are_stored`,
 `test_blank_page_is_no_error` and `test_scan_below_a_typed_heading_fails_the_load`.
+
+## Pages with text only at their edges
+
+Text within 40 points of the top or bottom counts as the stamp of a scan. That refuses 204 documents of a later set of 1,753 public PDFs and 352 e-mails that 0.3.0 read. Of those, 192 have pages at most 200 points high.
+None has over 140 characters: `testPDF_bookmarks` has one line at the top of each page, and `issue1249` an evaluation notice and a date.
+A contract is refused only if most of its pages have nothing between those two zones, and the load then fails with the file's name. So the rule stays.

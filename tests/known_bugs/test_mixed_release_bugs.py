@@ -1,4 +1,4 @@
-"""Walls in a cluster whose nodes still run release 0.3.0."""
+"""Walls and filters in a cluster whose nodes still run release 0.3.0."""
 
 import re
 import threading
@@ -54,3 +54,12 @@ def test_list_applies_one_form_of_a_wall_on_nodes_of_the_previous_release(start_
             wait_until(lambda: is_delayed.is_set() and has_replied.is_set(), "only node-0 has replied")
             admin.send_request("DELETE", "/v1/walls/screen").expect_json()
         assert [passage["metadata"]["matter"] for passage in listing.result()].count("closed") in (0, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1210: each node applies its own rule")
+def test_skip_unreadable_has_one_rule_on_nodes_of_both_releases(start_mixed_cluster):
+    cluster = start_mixed_cluster(shards=2, nodes=2)
+    for passage_id in generate_shard_ids("fee"):
+        cluster.client.put_passage(passage_id, "Merger terms.", {"fee": "12.50"})
+    replace_processes(cluster, names=["node-0"])
+    assert cluster.client.count_passages({"fee": {"gte": 10, "skip_unreadable": True}}) in (0, 2)
