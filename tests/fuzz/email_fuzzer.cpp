@@ -9,7 +9,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   driftless::check_passages(email.map([](const driftless::Email& parsed) { return parsed.text; }));
   if (email) {
     std::set<std::string_view> names;
-    for (const auto& [name, bytes] : email->attachments) {
+    for (const driftless::EmailAttachment& attachment : email->attachments) {
+      const std::string& name = attachment.name;
       DRIFTLESS_CHECK(!name.empty() && driftless::is_valid_utf8(name) &&
                       name.find('/') == std::string::npos && names.insert(name).second);
     }
