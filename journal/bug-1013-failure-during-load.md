@@ -45,3 +45,6 @@ but cannot apply it in time. The pauses need cluster version 2.
 ## Tests
 
 `ApplyBacklog.beyond_the_trimmed_log_delays_the_admission` in the simulator.
+
+`test_large_puts_succeed_during_a_load_while_a_replica_catches_up` shows what remains, and is expected to fail: four puts of 34 KB behind 30 bulk requests get a 429 after their wait in the window.
+It passes with small puts, with one bulk request, or once the replica is in sync. It does not show the 503: 60 concurrent document writes of that size waited up to 8.9 s, and then all succeeded.

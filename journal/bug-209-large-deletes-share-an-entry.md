@@ -43,3 +43,5 @@ A node can apply one more large entry at a time, with its memory. An apply that 
 ## Tests
 
 `BulkPlanTest.documents_that_lose_many_passages_share_no_batch`, `tests/api/test_large_updates.py`, `tests/cluster/test_long_apply.py` and `tests/unit/replica/apply_queue_test.cpp`.
+
+`test_update_of_a_slow_document_succeeds_if_it_applies` shows what remains, and is expected to fail. A spinning write holds the entry for 15 s, in place of a large document on a starved node. With 2 s it passes.

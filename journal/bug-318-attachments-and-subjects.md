@@ -25,4 +25,4 @@ a token that a wall denies only by an alias gets a 401, which `test_token_withou
 
 **Tests.** `test_legacy_key_sees_no_passage_that_now_counts_as_an_attachment`, and `test_deny_knows_the_other_names_of_a_user_and_allow_only_does_not`.
 
-`test_wall_denies_another_name_of_a_user_on_nodes_of_the_previous_release` needs the binary of 0.3.0, and is expected to fail. It passes with this build's nodes at cluster version 1.
+`test_key_converted_by_the_previous_release_sees_no_attachment` shows what remains. It needs the binary of 0.3.0 too, and is expected to fail. It passes without the field `document_attachment`.
