@@ -53,3 +53,6 @@ Both parts need cluster version 2. A load starts with 2 MiB a primary, and doubl
 ## Tests
 
 `tests/unit/node/write_window_test.cpp`, and `of_a_load_evicts_only_a_member_whose_apply_queue_stands_still` in the simulator.
+
+`python3 -m bench.events.interference --operation load --shards 48 --count 600000 --rate 4000 --query-kind long-clause` measures what remains. In one run on five cores of a busy machine,
+the load took 72 s, and the slowest of 28 puts 8.1 s. None got a 503.

@@ -48,3 +48,6 @@ Without searches, the same cluster updated about 43,000 passages a second. Any s
 ## Tests
 
 `tests/api/test_paced_changes.py`.
+
+`python3 -m bench.events.interference --operation update --shards 96` measures what remains. In one run on five cores of a busy machine, at 100 searches/s, the slowest put took 0.9 s.
+In 12 of the update's 20 seconds, p99 of the searches was between 130 and 610 ms.

@@ -8,4 +8,4 @@
 
 **Fix.** [load-processor-time.md](load-processor-time.md) has what was tried, which saved a tenth of the time of 0.3.0.
 
-**Tests.** None.
+**Tests.** `bench/node/load_and_restart.py --count 2500000` prints the figure as `node_microseconds_per_passage`.

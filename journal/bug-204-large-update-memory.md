@@ -47,3 +47,5 @@ The purge may slow the load of a small node. Three alternating loads of 1.5 mill
 ## Tests
 
 `LayoutMemoryTest` covers the budget. No test in the suite is large enough for the throttle, which only the tester's script exercises.
+
+`python3 -m bench.events.interference --operation update --count 1000000` prints a node's memory before the update and at its peak: 364 and 812 MiB in one run. It sets no memory limit, so it shows the growth and not the approach to a limit.
