@@ -5,16 +5,19 @@
 #   compare_releases.sh SUITE DIRECTORY OLD_BINARY NEW_BINARY FILE...
 #
 #   models     fits the models of the other suites, which need the same DIRECTORY
-#   shard      one shard of 5 million passages, and FAISS, whose interpreter is FAISS_PYTHON
+#   shard      one shard of 5 million passages
 #   node       a node with 30 million passages
-#   phrases    phrases with the new binary, beside the mixed traffic of `shard`
-#   requests   batch searches and walls, with the new binary
+#   phrases    phrases, beside the mixed traffic of `shard`
+#   requests   batch searches and walls
 #   documents  document writes and backups, with the texts of the first FILE
+#   faiss      NEW_BINARY beside FAISS, whose interpreter is FAISS_PYTHON
+#
+# OLD_BINARY is of 0.3.0 or later. For `faiss` it is of 0.2.0, the last release that fits a model of format 2.
 #
 # The logs stay in DIRECTORY/SUITE, and the data is stored under TMPDIR. SIZE_DIVISOR shrinks a trial's corpora and rates.
 set -euo pipefail
 
-suite=${1:?expected models, shard, node, phrases, requests or documents}
+suite=${1:?expected models, shard, node, phrases, requests, documents or faiss}
 directory=$(realpath -m "${2:?expected a directory}")
 declare -A binaries=([old]=$(realpath "${3:?expected the old binary}") [new]=$(realpath "${4:?expected the new binary}"))
 mapfile -t files < <(realpath "${@:5}")
@@ -73,7 +76,7 @@ fit_model() {
 # Arguments: version, name, port offset, passage count and profile.
 load_cluster() {
   MODEL=$directory/$1-$5.model PROFILE=$5 "$compare_builds" load "$1-$2" "${binaries[$1]}" $((base_port + $3)) \
-    $(($4 / divisor)) "${files[@]}" >&2
+    $(($4 / divisor)) "${files[@]}" | sed -E "s/.*: (loaded|idle) [a-z]+ ([0-9]+) s/$1 load: \1_s=\2/"
 }
 
 # Gives the node $2 cores from the index $1 on, the gateway the next two, and the client four more.
@@ -145,12 +148,16 @@ measure_large_results() {
   STEP_SECONDS=2 measure_pair conjunctions filtered capacity 5000 --filter-kind conjunction
 }
 
-measure_stale_and_faiss() {
+measure_stale() {
   assign_cores 20 4
   pin_clusters stale
   STEP_SECONDS=2 measure_pair stale stale capacity 5000
+}
+
+measure_faiss() {
+  assign_cores 0 4
   "$compare_builds" pin new-faiss
-  taskset -c "$(list_cores 26 6)" "${FAISS_PYTHON:-python3}" "$bench/peers/compare_with_faiss.py" new-faiss corpus.codes queries.codes |
+  taskset -c "$(list_cores 6 6)" "${FAISS_PYTHON:-python3}" "$bench/peers/compare_with_faiss.py" new-faiss corpus.codes queries.codes |
     jq -r '"\(.system // "faiss") \(.in_flight // ""): " + (del(.system, .in_flight) | to_entries
       | map("\(.key)=\(.value | if type == "number" then . * 1000 | round / 1000 else gsub(" "; "+") end)") | join(" "))'
 }
@@ -158,6 +165,7 @@ measure_stale_and_faiss() {
 embed_for_faiss() {
   local corpus=("${files[@]}" --profile mixed --count $((2000000 / divisor)))
   local embed=("${binaries[old]}" model embed - --model "$directory/old-format2.model" --output)
+  fit_model old mixed format2 --format 2
   "${binaries[new]}" bench corpus "${corpus[@]}" | "${embed[@]}" corpus.codes >&2
   "${binaries[new]}" bench queries "${corpus[@]}" --requests | jq -c '{id: "query", text: .query}' | "${embed[@]}" queries.codes >&2
 }
@@ -177,43 +185,64 @@ measure_large_restart() {
   print_size "$1-large"
 }
 
+# Arguments: version, port offset and index of the first core.
 measure_phrases() {
-  assign_cores 20 4
-  "$compare_builds" pin new-phrases
+  assign_cores "$3" 4
+  "$compare_builds" pin "$1-phrases"
   taskset -c "$CLIENT_CORES" python3 "$bench/words/measure_phrases.py" "${files[@]}" --count $((5000000 / divisor)) \
-    --address "127.0.0.1:$base_port" --driftless "${binaries[new]}" |
-    sed -uE "s/'(distinct|scope)': 'document'|[{}']| ms|median |plain search //g; s/, slowest /\//; s/ +,|,$//g; s/documents/docs/"
+    --address "127.0.0.1:$((base_port + $2))" --driftless "${binaries[$1]}" | tee -a "$logs/phrases-$1.txt" | sed -E "
+    s/'(distinct|scope)': 'document'|[{}'\"]| ms| \(.*\)$//g; s/^plain search //
+    s/^(count [0-9]+ pairs|beside .*): .* ([0-9.]+), slowest ([0-9.]+)$/\1=\2\/\3/
+    s/: ([^ ]+ in|median) ([0-9.]+).*/=\2/; s/[,: ]+/_/g; s/^([a-z]+)_(.*[^_])?_?=/$1 \1: \2=/; s/: =/: documents=/"
+}
+
+# Both binaries run at once, and exchange their cores after each run.
+measure_phrase_pairs() {
+  for run in 1 2 3; do
+    start_job "phrases-$run-old" measure_phrases old 200 $((10 + run % 2 * 10))
+    start_job "phrases-$run-new" measure_phrases new 300 $((20 - run % 2 * 10))
+    wait
+  done
 }
 
 # The capacity is the rate of answers under overload.
 measure_batch_share() {
   local options capacity
-  assign_cores 10 4
-  "$compare_builds" pin new-batch
-  mapfile -t options <new-batch/corpus_arguments
-  options+=(--url "$(<new-batch/url)" --model new-batch/model --check-count 0 --duration 8)
-  for _ in 1 2 3; do
-    capacity=$(taskset -c "$CLIENT_CORES" "${binaries[new]}" bench run "${options[@]}" --threads 3 --write-rate 0 \
-      --rate $((24000 / divisor)) --max-in-flight 256 | jq '.steps[0].searches.full_per_s | round')
-    echo "batch: capacity=$capacity"
-    for timeout_ms in 10000 1000; do
-      DRIFTLESS=${binaries[new]} taskset -c "$CLIENT_CORES" "$bench/scaling/priorities.sh" "$capacity" $((capacity / 3)) \
-        "${options[@]}" --timeout-ms "$timeout_ms" | jq -r --arg timeout_ms "$timeout_ms" '"batch \($timeout_ms): " +
-        "share=\(.batch_share_of_remaining_capacity * 100 | round) p99=\(.interactive.answered_p99_ms | round) " +
-        "missed=\(.interactive.count - .interactive.full)"'
-    done
+  mapfile -t options <"$1-batch/corpus_arguments"
+  options+=(--url "$(<"$1-batch/url")" --model "$1-batch/model" --check-count 0 --duration 8)
+  capacity=$(taskset -c "$CLIENT_CORES" "${binaries[$1]}" bench run "${options[@]}" --threads 3 --write-rate 0 \
+    --rate $((24000 / divisor)) --max-in-flight 256 | jq '.steps[0].searches.full_per_s | round')
+  echo "$1 batch: capacity=$capacity"
+  for timeout_ms in 10000 1000; do
+    DRIFTLESS=${binaries[$1]} taskset -c "$CLIENT_CORES" "$bench/scaling/priorities.sh" "$capacity" $((capacity / 3)) \
+      "${options[@]}" --timeout-ms "$timeout_ms" | jq -r --arg name "$1 batch $timeout_ms" '"\($name): " +
+      "share=\(.batch_share_of_remaining_capacity * 100 | round) p99=\(.interactive.answered_p99_ms | round) " +
+      "missed=\(.interactive.count - .interactive.full)"'
   done
 }
 
-# Arguments: index of the first core, passage count, shard count, search rate and write rate.
+measure_batch_shares() {
+  assign_cores 0 4
+  pin_clusters batch
+  for _ in 1 2 3; do
+    for version in old new; do measure_batch_share "$version"; done
+  done
+}
+
+# Arguments: version, index of the first core, passage count, shard count, search rate and write rate.
 measure_walls() {
-  mkdir "walls-$3"
-  cp "$directory/new-mixed.model" "walls-$3/model"
-  DRIFTLESS=${binaries[new]} BASE_PORT=$((base_port + 20 * $1)) NODE_COUNT=1 DURATION_SECONDS=10 taskset -c "$(list_cores "$1" 6)" \
-    "$bench/security/measure_walls.sh" "walls-$3" $(($2 / divisor)) "${@:3}" "${files[@]}" | tee "$logs/walls-$3.txt" |
-    awk -v label="walls $3" '{ for (i = 1; i <= NF; ++i) if ($i == "wrong,") { wrong += $(i - 3); checked += $(i - 1) } }
-      $2 == "open:" { open_us = $3 }
-      $2 == "walled:" { printf "%s: %s=%.2f\n", label, $1, $3 / open_us }
+  local name=$1-walls-$4
+  mkdir "$name"
+  cp "$directory/$1-mixed.model" "$name/model"
+  DRIFTLESS=${binaries[$1]} BASE_PORT=$((base_port + 20 * $2)) NODE_COUNT=1 DURATION_SECONDS=10 taskset -c "$(list_cores "$2" 5)" \
+    "$bench/security/measure_walls.sh" "$name" $(($3 / divisor)) "${@:4}" "${files[@]}" | tee "$logs/$name.txt" |
+    awk -v label="$1 walls $4" '{ for (i = 1; i <= NF; ++i) {
+        if ($i == "wrong,") { wrong += $(i - 3); checked += $(i - 1) }
+        if ($i == "p99") p99_ms = $(i + 1) } }
+      { printf "%s %s: %s_us=%d", label, $1, substr($2, 1, length($2) - 1), $3 }
+      $1 == "writes" { printf " %s_p99=%.0f", substr($2, 1, length($2) - 1), p99_ms }
+      $2 == "walled:" && match($0, /"p50_ms":[0-9.]+/) { split(substr($0, RSTART, RLENGTH), pair, ":"); printf " change_ms=%.0f", pair[2] }
+      { print "" }
       END { print label ": wrong=" wrong " checked=" checked }'
 }
 
@@ -225,10 +254,8 @@ measure_documents() {
 }
 
 measure_backups() {
-  local kind=repository
-  [[ $1 == new ]] || kind=export
   taskset -c "$(list_cores 24 8)" python3 "$bench/backup/measure_backups.py" "${binaries[$1]}" "$directory/$1-mixed.model" "${files[0]}" \
-    --base-port $((base_port + 600)) --documents $((5000 / divisor)) --kind "$kind" | jq -r --arg version "$1" '
+    --base-port $((base_port + 600)) --documents $((5000 / divisor)) | jq -r --arg version "$1" '
     select(.step | IN("backup", "increment", "restore")) | . as $figures | "\($version) \(.step): " +
     (["seconds", "bytes", "search_p99_ms"] | map(select(in($figures)) | "\(.)=\($figures[.])") | join(" "))'
 }
@@ -236,9 +263,8 @@ measure_backups() {
 measure_writes() {
   measure_documents "$1" 0 8 4 --measure writes
   measure_documents "$1" 0 8 4 --measure large
-  [[ $1 == new ]] || return 0
-  measure_documents new 0 8 400 --measure writes
-  measure_documents new 0 4 400 --measure small-files
+  measure_documents "$1" 0 8 400 --measure writes
+  measure_documents "$1" 0 4 400 --measure small-files
 }
 
 case $suite in
@@ -246,7 +272,6 @@ case $suite in
     for version in old new; do
       for profile in mixed stale; do start_job "$version-$profile" fit_model "$version" "$profile" "$profile"; done
     done
-    start_job format2 fit_model old mixed format2 --format 2
     ;;
   shard)
     offset=0
@@ -256,12 +281,10 @@ case $suite in
         offset=$((offset + 100))
       done
     done
-    start_job load-faiss load_cluster new faiss "$offset" 2000000 mixed
-    start_job load-codes embed_for_faiss
     wait
-    for name in mixed_and_restarts large_results stale_and_faiss; do start_job "$name" "measure_$name"; done
+    for name in mixed_and_restarts large_results stale; do start_job "$name" "measure_$name"; done
     wait
-    for name in {old,new}-{mixed,filtered,stale} new-faiss; do start_job "check-$name" check_answers "$name"; done
+    for name in {old,new}-{mixed,filtered,stale}; do start_job "check-$name" check_answers "$name"; done
     ;;
   node)
     export SHARD_COUNT=6 NODE_THREADS=6
@@ -276,21 +299,25 @@ case $suite in
     for name in {old,new}-large; do start_job "check-$name" check_answers "$name"; done
     ;;
   phrases)
-    start_job load-phrases load_cluster new phrases 0 5000000 mixed
-    start_job load-old load_cluster old mixed 100 5000000 mixed
-    start_job load-new load_cluster new mixed 200 5000000 mixed
+    start_job load-old load_cluster old mixed 0 5000000 mixed
+    start_job load-new load_cluster new mixed 100 5000000 mixed
+    start_job load-old-phrases load_cluster old phrases 200 5000000 mixed
+    start_job load-new-phrases load_cluster new phrases 300 5000000 mixed
     wait
-    start_job phrases measure_phrases
+    start_job phrases measure_phrase_pairs
     start_job mixed measure_mixed
     wait
     for name in {old,new}-mixed; do start_job "check-$name" check_answers "$name"; done
     ;;
   requests)
-    start_job load-batch load_cluster new batch 100 5000000 mixed
+    start_job load-old load_cluster old batch 0 5000000 mixed
+    start_job load-new load_cluster new batch 100 5000000 mixed
     wait
-    start_job batch measure_batch_share
-    start_job walls-4 measure_walls 20 400000 4 400 200
-    start_job walls-400 measure_walls 26 200000 400 150 100
+    start_job batch measure_batch_shares
+    start_job walls-4-old measure_walls old 10 400000 4 400 200
+    start_job walls-4-new measure_walls new 15 400000 4 400 200
+    start_job walls-400-old measure_walls old 20 200000 400 150 100
+    start_job walls-400-new measure_walls new 25 200000 400 150 100
     ;;
   documents)
     for run in 1 2 3; do
@@ -303,14 +330,19 @@ case $suite in
       done
     done
     ;;
+  faiss)
+    start_job load-faiss load_cluster new faiss 0 2000000 mixed
+    start_job load-codes embed_for_faiss
+    wait
+    start_job faiss measure_faiss
+    wait
+    start_job check-new-faiss check_answers new-faiss
+    ;;
   *)
-    echo "unknown suite: $suite; expected models, shard, node, phrases, requests or documents" >&2
+    echo "unknown suite: $suite; expected models, shard, node, phrases, requests, documents or faiss" >&2
     exit 2
     ;;
 esac
 wait
-for log in "$logs"/*.log; do
-  [[ $log != */phrases.log ]] || { cat "$log"; rm "$log"; }
-done
 join_runs "$logs"/*.log
 ! grep -qE '^failed|wrong=[1-9]' "$logs"/*.log
