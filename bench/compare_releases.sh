@@ -236,7 +236,8 @@ measure_walls() {
   cp "$directory/$1-mixed.model" "$name/model"
   DRIFTLESS=${binaries[$1]} BASE_PORT=$((base_port + 20 * $2)) NODE_COUNT=1 DURATION_SECONDS=10 taskset -c "$(list_cores "$2" 5)" \
     "$bench/security/measure_walls.sh" "$name" $(($3 / divisor)) "${@:4}" "${files[@]}" | tee "$logs/$name.txt" |
-    awk -v label="$1 walls $4" '{ for (i = 1; i <= NF; ++i) {
+    awk -v label="$1 walls $4" '$2 !~ /^(open|walled):$/ { print "failed: " label ": " $0; next }
+      { for (i = 1; i <= NF; ++i) {
         if ($i == "wrong,") { wrong += $(i - 3); checked += $(i - 1) }
         if ($i == "p99") p99_ms = $(i + 1) } }
       { printf "%s %s: %s_us=%d", label, $1, substr($2, 1, length($2) - 1), $3 }
