@@ -61,6 +61,45 @@ After a load of 5 million passages, a node with four threads worked in the backg
 The first whole version (`4195312`) compared each query with every passage. In an earlier measurement on four Zen 3 cores, with a model of format 1, it answered at most 246, 230 and 229 mixed
 searches a second, and met 50 ms at no rate.
 
+### Batch searches
+
+0.3.0 (`5d539f9a`) had capacities of 5,629, 6,370 and 6,640 searches a second.
+
+| `timeout_ms` | The batch's share of the remaining capacity | Interactive p99, ms |
+|---|---|---|
+| 10,000 | 123%, 97%, 95% | 37, 33, 33 |
+| 1,000 | 108%, 104%, 96% | 40, 32, 46 |
+
+### Phrases
+
+This is one run of 0.3.0 (`ea1ae757`), with the setup of [phrases.md](../docs/phrases.md#figures). The slowest plain search beside them took 8 ms.
+
+| Condition | Count | Search |
+|---|---|---|
+| None | | 1.3 ms |
+| An order number | 4 ms | 1.7 ms |
+| A company's name | | 4.7 ms |
+| `as is` | 16 ms | 12 ms |
+| The median of 50 phrases of two words | 15 ms | |
+| The slowest of them | 137 ms | |
+| `change of control` | 54 ms | 20 ms |
+| `indemnif! /5 negligence` | 31 ms | 36 ms |
+| `of the company`, which a fifth of the passages have | 2.4 s | |
+| The 100,000 contracts | 89 ms | |
+| The contracts that lack `force majeure` | 149 ms | 16 ms |
+| The contracts that have `of the company` | 0.57 s | |
+
+### Walls
+
+The two clusters of 0.3.0 (`5d539f9a`) shared six cores. On 400 shards, the writes' p99 was 34 to 42 ms with the changing walls, and 6 to 9 ms without.
+
+| Traffic | Passages | Shards | With walls, relative to without | Median time of a change, ms |
+|---|---|---|---|---|
+| 400 mixed searches a second | 400,000 | 4 | 0.97, 1.12, 1.04 | 20 and 19 in the last two |
+| 200 writes a second, a tenth of them deletes | 400,000 | 4 | 1.09, 1.17, 1.04 | 17, 20, 18 |
+| 150 mixed searches a second | 200,000 | 400 | 1.08, 1.11, 0.97 | 63, 71, 58 |
+| 100 writes a second | 200,000 | 400 | 1.17, 1.00, 0.99 | 55, 53, 56 |
+
 ### Documents
 
 | Median write, ms | 0.3.0, 4 shards | 0.3.0, 400 shards | 0.2.0, 4 shards |
@@ -80,6 +119,8 @@ searches a second, and met 50 ms at no rate.
 | The same while it is amended, ms | 10, 14, 15 | 65, 31, 42 |
 | Five passages of that document, median in ms | 1.9, 1.7, 2.0 | 298, 272, 214 |
 | Five passages of a document with 50 paragraphs, median in ms | 2.3, 1.5, 1.8 | 4.8, 3.8, 2.8 |
+
+On 400 shards and four cores, 0.3.0 loaded 3,000 short files in 1.6, 2.3 and 1.6 s.
 
 ### Backups
 
