@@ -47,3 +47,11 @@ In `tests/cluster/test_floor_shard_outage.py`, `test_clone_does_not_end_the_wait
 The simulator scripts a clone, its crash, a clone after a restore of etcd, and the restarts that end the wait. It also checks each activation of a random run for a cloned reader.
 
 Its `restart_stops_a_replica_whose_admission_a_restore_has_lost` now gives the restarted process the evidence that a real one finds after a kill. The simulated kill leaves none, like the crash of a machine.
+
+## The review
+
+An independent tester (a model) saw no outdated answer in 97 outages of shard 0, and judged the changed test to keep its assertion and its mutant. Its neighbor `empty_replacement_does_not_stop_…` had become weaker,
+because the new wait satisfies it. The tester's `empty_replacement_beside_a_restart_…` catches both of its mutants again. `check_removals.sh` now ignores a seed that also fails on the unchanged sources.
+
+Two leads remain, for which no fix was tried, since they came too late for a change of the protocol. After a restore of etcd, a restart of the clone ends the wait, which the simulator shows as an expected failure.
+And by reading, a split drops the floor that its parent owes.

@@ -16,3 +16,8 @@ With etcd's `NOSPACE` alarm, revocations failed, and the first alert came only o
 **Cost.** One more request to etcd for each round of probes. The new field needs cluster version 2, so before the finalization only the erasure and the node's log name damaged texts.
 
 **Tests.** `tests/operations/test_operator_states.py`, and `packaging/prometheus/alerts_test.yml`.
+
+## A later find
+
+An independent tester (a model) saw the alarm vanish from `status` once a refused write had ended the controller's tenure, since alarms are read only during one.
+The critical `DriftlessNoActiveController` then fires, and its action has the commands for a full etcd. That was left as it is, and the manual states it.

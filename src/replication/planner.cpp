@@ -194,7 +194,8 @@ class Planner {
     if (is_prepared && evidence_.floor->is_floor_shard_down) {
       NodeList running_nodes;
       for (const proto::ShardMember& reader : readers) {
-        if (!survey_.has_stopped(reader) || survey_.is_clone_awaited(reader)) {
+        if ((!survey_.has_stopped(reader) || survey_.is_clone_awaited(reader)) &&
+            !contains(running_nodes, reader.node())) {
           running_nodes.push_back(reader.node());
         }
       }

@@ -36,6 +36,9 @@ replace_text() {
 
 build_targets() { cmake --build build --target "$@" >build.log || { cat build.log >&2; exit 2; }; }
 
+build_targets simulate
+cp build/tests/simulator/simulate original_simulate
+
 # Runs the tests of the program build/tests/$1 that match $2, up to the first failure.
 run_tests() {
   build_targets "${1##*/}"
@@ -52,7 +55,9 @@ run_simulator() {
   for ((seed = 1; seed <= seed_count; seed += seeds_per_batch)); do
     build/tests/simulator/simulate --seed "$seed" --count "$seeds_per_batch" "$@" >seeds.log 2>&1 && continue
     failure=$(grep -m 1 '^seed [0-9]' seeds.log) || { cat seeds.log >&2; exit 2; }
-    return 1
+    # A seed that fails on the unchanged sources too shows nothing about the removal.
+    ./original_simulate --seed "$seed" --count "$seeds_per_batch" "$@" >seeds.log 2>&1 || true
+    grep -qxF "$failure" seeds.log || return 1
   done
 }
 

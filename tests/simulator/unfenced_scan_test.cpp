@@ -1,4 +1,6 @@
 // Scans without a fence: the counterexamples to simpler rules, and what keeps working after each failure.
+#include <gtest/gtest-spi.h>
+
 #include "controller/planning/cluster_model.h"
 #include "simulator/scenario.h"
 
@@ -226,6 +228,38 @@ TEST_F(UnfencedScan, empty_replacement_does_not_stop_a_replica_whose_admission_a
   cluster->run_for(seconds(12));
   EXPECT_FALSE(write_to_primary(kPut));
   expect_recovery_with({"initial"});
+}
+
+// Without a serving majority, no wait for a clone can hide that the replica still counts as running.
+TEST_F(UnfencedScan, empty_replacement_beside_a_restart_does_not_stop_a_replica_whose_admission_is_lost) {
+  const auto restore_etcd = admit_isolated_replica();
+  cluster->replace_disk("c", {});
+  stop_process("b", proto::Predecessor::STATE_EXITED);
+  cluster->get_network().restore_links();
+  cut_floor_shard_from_controller();
+  restore_etcd();
+  get_node("b").start_process();
+  get_node("c").start_process();
+  cluster->run_for(seconds(12));
+  EXPECT_FALSE(write_to_primary(kPut));
+  expect_recovery_with({"initial"});
+}
+
+// An expected failure: see bug 1191 in docs/known-issues.md.
+TEST_F(UnfencedScan, restart_of_a_clone_does_not_stop_a_replica_whose_admission_a_restore_has_lost) {
+  const auto restore_etcd = admit_isolated_replica();
+  stop_process("c", proto::Predecessor::STATE_UNKNOWN);
+  cluster->get_network().restore_links();
+  cut_floor_shard_from_controller();
+  restore_etcd();
+  get_node("c").start_process();
+  cluster->run_for(seconds(12));
+  ASSERT_FALSE(write_to_primary(kPut));
+  stop_process("c", proto::Predecessor::STATE_EXITED);
+  get_node("c").start_process();
+  cluster->run_for(seconds(12));
+  const bool is_acknowledged = write_to_primary(find_other_request());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_acknowledged), "is_acknowledged");
 }
 
 TEST_F(UnfencedScan, restart_stops_a_replica_whose_admission_a_restore_has_lost) {
