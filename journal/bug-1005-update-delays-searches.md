@@ -51,3 +51,6 @@ Without searches, the same cluster updated about 43,000 passages a second. Any s
 
 `python3 -m bench.events.interference --operation update --shards 96` measures what remains. In one run on five cores of a busy machine, at 100 searches/s, the slowest put took 0.9 s.
 In 12 of the update's 20 seconds, p99 of the searches was between 130 and 610 ms.
+
+With `--count 1000000` and four shards instead, each of two runs had two periods of 10 to 12 s without an answered search, from about 13 s after the update's start. The machine's load average was about 70 on 32 cores.
+30 and 36% of the searches had no full answer. The slowest put of the first run took 6.1 s. In the second, three puts got a 503, and the controller evicted replicas as stalled. The cause was not found.
