@@ -6,7 +6,7 @@
 
 **Cause.** The gateway passed on a 429 only before its first batch, but the refusal is that batch's reply.
 
-**Fix.** It passes it on as long as every batch has been refused as overloaded, or has failed its condition. After any other reply, the outcome of the request is still a 503.
+**Fix.** It passes it on as long as every batch has been refused as overloaded ([bug 1112](bug-1112-applied-document-write-got-a-429.md)). After any other reply, the outcome of the request is still a 503.
 
 **Cost.** None was measured.
 

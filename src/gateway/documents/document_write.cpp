@@ -170,10 +170,10 @@ class DocumentWrite {
 
   Status record_results(DocumentRounds& rounds, const BulkResult& result,
                         std::span<const std::vector<std::string>> deleted_ids) {
+    // A failed condition may be the reply to a repeated batch whose first attempt was applied.
     may_have_written_ |=
         !result.versions.empty() || std::ranges::any_of(result.errors, [](const LineError& line) {
-          return line.error.code != ErrorCode::kOverloaded &&
-                 line.error.code != ErrorCode::kPreconditionFailed;
+          return line.error.code != ErrorCode::kOverloaded;
         });
     for (const auto& [index, version] : result.versions) {
       DRIFTLESS_RETURN_IF_ERROR(rounds.record_result(index, Status()));
