@@ -5,15 +5,18 @@ import itertools
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from email.message import EmailMessage
 from types import SimpleNamespace
 
 import pytest
 from support.keys import connect, create_admin_key
 from support.oracle import compute_shard
+from support.proxied_load import run_proxied_load
 from support.proxy import TcpProxy, delay_requests, start_proxy
 from support.recovery import set_argument
 from support.waiting import wait_until
 from support.walls import create_key, put_wall
+from support.workspace import Workspace
 
 OPEN = {"matter": "falcon", "access": "open"}
 EMAIL = {"id": "mail.eml#0", "text": "See the attachment.", "metadata": OPEN | {"document": "mail.eml"}}
@@ -88,6 +91,8 @@ def start_walled_cluster(start_cluster):
         reader_secret = create_key(admin, "eve")
         put_wall(admin, "restricted", {"access": "restricted"}, deny=["key:eve"])
         yield SimpleNamespace(
+            cluster=cluster,
+            secret=secret,
             proxy=proxy,
             stored=stored,
             added=added,
@@ -102,7 +107,7 @@ def send_update(setup, headers):
 
 
 @contextlib.contextmanager
-def delay_update(setup, executor):
+def delay_update(setup, executor, other_passages=()):
     """Yield the future reply and the headers of an update that has reached only the attachments' shard."""
 
     def is_late_start(data):
@@ -114,7 +119,8 @@ def delay_update(setup, executor):
     # An update starts on the shard of its ID first, which must be that of the attachments.
     with delay_requests(setup.proxy, is_late_start) as is_delayed:
         while not is_delayed.is_set():
-            setup.connect_admin().send_bulk([EMAIL, setup.stored], {"Wall-Removal": "allow"}).expect_json()
+            passages = [EMAIL, setup.stored, *other_passages]
+            setup.connect_admin().send_bulk(passages, {"Wall-Removal": "allow"}).expect_json()
             headers = {"Idempotency-Key": str(uuid.uuid4())}
             reply = executor.submit(send_update, setup, headers)
             wait_until(
@@ -131,6 +137,44 @@ def test_attachment_is_refused_while_an_update_is_late_on_the_shard_of_its_email
         send_update(setup, headers).expect_json()
         errors = setup.connect_admin().send_bulk([setup.added]).expect_json()["errors"]
         assert "may hide its e-mail" in str(errors) and setup.connect_reader().count_passages() == 0
+
+
+def test_file_load_checks_its_attachments_after_an_update_that_has_missed_them(start_cluster, tmp_path):
+    email_shard = compute_shard(EMAIL["id"], 2)
+    email_id = next(
+        name
+        for name in (f"{index}.eml" for index in itertools.count())
+        if compute_shard(f"{name}#0", 2) == email_shard != compute_shard(f"{name}/terms.txt#0", 2)
+    )
+    message = EmailMessage()
+    message.set_content("Please sign.")
+    message.add_attachment("Acme buys the plant.", filename="terms.txt")
+    (tmp_path / email_id).write_text(message.as_string())
+    with (
+        start_walled_cluster(start_cluster) as setup,
+        ThreadPoolExecutor() as executor,
+        contextlib.ExitStack() as update_delay,
+    ):
+        replies, check_indexes = [], []
+
+        def control_update(index, path):
+            """Start the update after the e-mail's write, and delay it until the load repeats its check."""
+            if not replies and (
+                passages := list(setup.connect_admin().list_passages({"document": email_id}))
+            ):
+                replies.append(update_delay.enter_context(delay_update(setup, executor, passages))[0])
+            elif replies and path == "/v1/files/find":
+                check_indexes.append(index)
+                if len(check_indexes) == 2:
+                    update_delay.close()
+
+        flags = [f"--metadata={field}={value}" for field, value in OPEN.items()]
+        workspace = Workspace(setup.cluster, setup.secret, tmp_path)
+        run_proxied_load(workspace, ["load", "--documents", email_id, *flags], control_update)
+        update_delay.close()
+        if replies[0].result().status != 200:  # It has timed out on a busy machine.
+            send_update(setup, {}).expect_json()
+        assert setup.connect_reader().count_passages() == 0
 
 
 @pytest.mark.long

@@ -257,7 +257,16 @@ Status DocumentFileLoader::find_exposed_attachments() {
     }
   }
   StoredFileReader reader(client_, sender_.get_headers(), /*may_remove_walls=*/false);
-  DRIFTLESS_RETURN_IF_ERROR(reader.find_documents(queries));
+  // The gateway answers these queries once the running updates of the walls' fields have ended. There is no
+  // timeout for that, because no later load would check the attachments.
+  Result<std::vector<bool>> result = reader.find_documents(queries);
+  while (!result && result.error().code == ErrorCode::kOverloaded) {
+    report_.print_message(fmt::format("waiting to check the walls of {} new attachments: {}", queries.size(),
+                                      result.error().message));
+    reader.get_files().clear();
+    result = reader.find_documents(queries);
+  }
+  DRIFTLESS_RETURN_IF_ERROR(result);
   for (const auto& [file, mail_id, suffix] : round_.added_attachments) {
     StoredFile& stored = reader.get_files()[mail_id];
     const ListedDocument* attachment = stored.find_document(suffix);

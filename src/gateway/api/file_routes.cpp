@@ -2,10 +2,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/numbers.h>
 
+#include <set>
+
 #include "access/wall_guard.h"
 #include "common/json.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/routes.h"
+#include "gateway/backup/attachment_walls.h"
 #include "gateway/documents/line_amendment.h"
 #include "gateway/documents/loaded_files.h"
 #include "gateway/selection/change_audit.h"
@@ -44,10 +47,15 @@ json::value format_wall_fields(const Caller& caller) {
   return fields ? json::value(json::array(fields->begin(), fields->end())) : json::value();
 }
 
+bool has_any_wall(const WallGuard* guard) {
+  return guard != nullptr && (!guard->get_wall_fields() || !guard->get_wall_fields()->empty());
+}
+
 struct FileQueries {
   bool has_details = false;
   std::vector<std::string> ids;
   std::vector<std::pair<std::string, size_t>> files;  // The source of each, and the end of its part of ids.
+  std::set<std::string> attachment_ids;  // Of the files whose two IDs are an e-mail's and its attachment's.
 };
 
 Result<FileQueries> parse_file_queries(std::string_view text) {
@@ -68,6 +76,10 @@ Result<FileQueries> parse_file_queries(std::string_view text) {
     }
     for (const json::value& id : file.at("ids").get_array()) {
       DRIFTLESS_RETURN_IF_ERROR(validate_id(queries.ids.emplace_back(id.get_string())));
+    }
+    if (const json::array& ids = file.at("ids").get_array();
+        ids.size() == 2 && queries.ids.back().starts_with(std::string(ids[0].get_string()) + '/')) {
+      queries.attachment_ids.insert(queries.ids.back());
     }
     queries.files.emplace_back(file.at("source").get_string(), queries.ids.size());
   }
@@ -159,6 +171,25 @@ Result<std::string> format_find_reply(const ApiRequest& request, const FileQueri
   return format_json(reply);
 }
 
+// An update that had started before an attachment was written misses it, and may not have reached its e-mail
+// yet. The two are therefore read once the updates of the attachment's shard have ended on both shards.
+Task<Result<std::vector<LoadedFile>>> read_queried_files(const GatewayContext& context,
+                                                         const FileQueries& queries, const Caller& caller) {
+  if (queries.attachment_ids.empty() || !has_any_wall(caller.wall_guard.get())) {
+    co_return co_await read_loaded_files(context, queries.ids, caller);
+  }
+  const std::set<std::string> distinct_ids(queries.ids.begin(), queries.ids.end());
+  std::vector<std::string> ids(distinct_ids.begin(), distinct_ids.end());
+  std::vector<std::string> attachment_ids(queries.attachment_ids.begin(), queries.attachment_ids.end());
+  const Result<EmailStates> states =
+      co_await read_email_states(context, *caller.wall_guard, std::move(attachment_ids), std::move(ids));
+  if (!states) {
+    co_return tl::unexpected(states.error());
+  }
+  co_return co_await run_work(&context.workers,
+                              [&] { return describe_loaded_files(states->emails, caller); });
+}
+
 Task<Result<std::string>> serve_find(const GatewayContext& context, const ApiRequest& request) {
   const Result<FileQueries> queries =
       co_await run_work(&context.workers, [&] { return parse_file_queries(request.http.body); });
@@ -166,7 +197,7 @@ Task<Result<std::string>> serve_find(const GatewayContext& context, const ApiReq
     co_return tl::unexpected(queries.error());
   }
   const Result<std::vector<LoadedFile>> files =
-      co_await read_loaded_files(context, queries->ids, request.caller);
+      co_await read_queried_files(context, *queries, request.caller);
   if (!files) {
     co_return tl::unexpected(files.error());
   }
@@ -273,8 +304,7 @@ Task<Result<std::string>> serve_file_list(const GatewayContext& context, const A
     co_return tl::unexpected(list.error());
   }
   const WallGuard* guard = request.caller.wall_guard.get();
-  const bool has_walls =
-      guard != nullptr && (!guard->get_wall_fields() || !guard->get_wall_fields()->empty());
+  const bool has_walls = has_any_wall(guard);
   if (list->lists_only_later_walls && !has_walls) {
     co_return R"({"files":[],"next_cursor":null})";
   }

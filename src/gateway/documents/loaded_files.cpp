@@ -95,6 +95,14 @@ Task<Status> select_bucket_documents(const GatewayContext& context, const std::s
 
 }  // namespace
 
+std::vector<LoadedFile> describe_loaded_files(const DocumentStates& states, const Caller& caller) {
+  std::vector<LoadedFile> files;
+  for (const auto& [id, state] : states.documents) {
+    add_file(id, state, caller, files);
+  }
+  return files;
+}
+
 Task<Result<std::vector<LoadedFile>>> read_loaded_files(const GatewayContext& context,
                                                         std::span<const std::string> ids,
                                                         const Caller& caller) {
@@ -105,13 +113,7 @@ Task<Result<std::vector<LoadedFile>>> read_loaded_files(const GatewayContext& co
   if (!states.status) {
     co_return tl::unexpected(states.status.error());
   }
-  co_return co_await run_work(&context.workers, [&] {
-    std::vector<LoadedFile> files;
-    for (const auto& [id, state] : states.documents) {
-      add_file(id, state, caller, files);
-    }
-    return files;
-  });
+  co_return co_await run_work(&context.workers, [&] { return describe_loaded_files(states, caller); });
 }
 
 Task<Result<DocumentIdPage>> list_document_id_page(const GatewayContext& context, const std::string& filter,

@@ -11,6 +11,7 @@
 namespace driftless {
 
 struct Caller;
+struct DocumentStates;
 
 struct LoadedFile {
   std::string id;
@@ -26,6 +27,9 @@ struct LoadedFile {
   bool has_later_wall = false;
   bool has_joint_wall = false;  // That wall also tests a field which the load has declared.
 };
+
+// Returns the stored documents of states, in no order.
+std::vector<LoadedFile> describe_loaded_files(const DocumentStates& states, const Caller& caller);
 
 // Returns the stored ones among the documents with these IDs, in no order.
 Task<Result<std::vector<LoadedFile>>> read_loaded_files(const GatewayContext& context,
