@@ -37,7 +37,8 @@ def test_export_adds_no_passage_that_a_restored_cluster_has_never_had(start_clus
     admin.put_passage("edited", "Other terms.", {"access": "open"})
 
     load = ["load", *(tmp_path / "old").glob("passages-*"), "--api-key", secret]
-    assert "has never had it" in target.run_command(*load, check=False).stderr
+    for flags in ([], ["--ignore-field=vector"], ["--ignore-field=version"]):
+        assert "has never had it" in target.run_command(*load, *flags, check=False).stderr
     passages = {passage["id"]: passage["text"] for passage in reader.list_passages()}
     assert passages == {"deleted_later": "Terms.", "edited": "Terms."}
     target.run_command(*load, "--allow-wall-removal")

@@ -6,6 +6,7 @@
 #include "common/backup_headers.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
+#include "common/passages/layout_json.h"
 #include "ingest/document_file.h"
 #include "schema/document_source.h"
 #include "schema/line_reader.h"
@@ -50,9 +51,13 @@ HttpHeaders make_request_headers(const FileLoadOptions& options, const InputFile
 // Returns a line that the gateway parses as parsed, which is the result for text without ignored_fields.
 std::string remove_ignored_fields(std::string_view text, const PassageLine& parsed,
                                   std::span<const std::string> ignored_fields) {
-  // Without one of its members, the gateway would not recognize a reply.
+  // The gateway checks a reply like the line of an export, and recognizes it by these members.
   if (parsed.is_reply && !parsed.is_delete) {
-    return format_passage_line(parsed.passage);
+    const Passage& passage = parsed.passage;
+    std::string reply = R"({"version":null,"shard":0,"id":)";
+    append_json_string(reply, passage.id);
+    append_text_members(reply += ',', passage.text, LayoutSyntax::kTopLevel);
+    return fmt::format(R"({},"metadata":{}}})", reply, passage.metadata.empty() ? "{}" : passage.metadata);
   }
   boost::json::value line = parse_json(text).value();
   for (const std::string& field : ignored_fields) {
