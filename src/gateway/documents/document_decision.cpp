@@ -67,6 +67,14 @@ Result<json::object> find_kept_fields(const json::object& named_metadata,
   return kept_fields;
 }
 
+// A load of release 0.3.0 writes no kContentField, and keeps that of a file's earlier bytes.
+bool is_file_without_text_hash(std::string_view metadata) {
+  const std::string digest = find_document_digest(metadata);
+  json::object fields = parse_metadata(metadata);
+  const std::span<const json::value> content = view_elements(fields[kContentField]);
+  return !digest.empty() && (content.empty() || content.front() != json::value(get_bytes_digest(digest)));
+}
+
 Result<std::string> build_metadata(std::string_view line_metadata, std::string_view id,
                                    std::span<const std::string> stored) {
   json::object metadata = parse_metadata(line_metadata);
@@ -82,8 +90,7 @@ Result<std::string> build_metadata(std::string_view line_metadata, std::string_v
     metadata.insert(kept_fields->begin(), kept_fields->end());
     // Shards compare deleted metadata as text, so equal fields keep their order. In a file that 0.3.0 has
     // loaded, which records no hash of its text, the new order tells a sync that the text has been amended.
-    if (!kept_fields->empty() &&
-        (find_document_digest(stored.front()).empty() || metadata.contains(kContentField)) &&
+    if (!kept_fields->empty() && !is_file_without_text_hash(stored.front()) &&
         canonicalize_json(format_json(metadata)) == canonicalize_json(stored.front())) {
       return stored.front();
     }
