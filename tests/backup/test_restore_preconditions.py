@@ -105,6 +105,9 @@ def test_filter_is_checked_with_the_declarations_of_the_target(start_small_clust
     target.run_command("schema", "set", "signed", "--type", "date", "--format", "dmy")
     result = directory_repository.run_command(target, "restore", "--filter", "year>=2023", check=False)
     assert result.returncode == 1 and "keyword" in result.stderr and target.client.count_passages() == 0
+    target.client.declare_field("client", "keyword")
+    result = directory_repository.run_command(target, "restore", "--filter", "client=acme", check=False)
+    assert result.returncode == 1 and 'has the field "client"' in result.stderr
     directory_repository.run_command(target, "restore", "--filter", "signed>=2023-01-01")
     assert target.client.count_passages() == 1 and target.client.get_passage("p2024")
 

@@ -309,6 +309,10 @@ Task<Result<json::object>> run_pack_step(const RepositoryAccess& access, const A
     return binder.bind_filter(step.unbound_filter).map([&](std::string filter) {
       step.filter = std::move(filter);
       step.undeclared_fields = binder.get_undeclared_fields();
+      // A declaration of the cluster alone does not show that the backup has the field.
+      for (const json::key_value_pair& declared : binder.get_field_types()) {
+        step.undeclared_fields.push_back({std::string(declared.key())});
+      }
     });
   };
   const auto find_backup = [&] {
