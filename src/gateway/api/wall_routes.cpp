@@ -2,6 +2,7 @@
 #include "access/wall_definition.h"
 #include "access/wall_index.h"
 #include "access/wall_load.h"
+#include "common/cluster_version.h"
 #include "common/json.h"
 #include "gateway/access/wall_commit.h"
 #include "gateway/api/routes.h"
@@ -22,11 +23,23 @@ struct ParsedWalls {
   std::map<std::pair<std::string, bool>, UndeclaredField> fields;
 };
 
+// Release 0.3.0 counts the name too, and cannot back up a cluster with a larger wall after a rollback.
+Status check_rollback_size(proto::WallRecord wall) {
+  wall.clear_field_types();
+  if (!has_cluster_version(ClusterVersion::kRelease040) && wall.ByteSizeLong() > kMaxWallDefinitionBytes) {
+    return make_error(ErrorCode::kTooLarge,
+                      "the wall has {} bytes with its name, the limit is {} until the upgrade is finalized",
+                      wall.ByteSizeLong(), kMaxWallDefinitionBytes);
+  }
+  return {};
+}
+
 Status add_definition(const json::value& definition, const SchemaPointer& schema, ParsedWalls& parsed) {
   FilterBinder binder(schema);
   Result<proto::WallRecord> wall =
       parsed.binds_filters ? parse_wall_definition(definition, binder) : parse_wall_members(definition);
   DRIFTLESS_RETURN_IF_ERROR(wall);
+  DRIFTLESS_RETURN_IF_ERROR(check_rollback_size(*wall));
   parsed.walls.push_back(std::move(*wall));
   for (const UndeclaredField& field : binder.get_undeclared_fields()) {
     parsed.fields.try_emplace({field.name, field.is_folded}, field);
