@@ -16,22 +16,35 @@ Search capacity, a large node's processor time, phrases, memory, disk, restarts 
 | Restore, s | `a6b406fe` | 5.6, 5.2, 5.1 | 5.0, 5.0, 4.6 | Equal with `82406c3f` |
 | New long document on 4 shards, ms | `82406c3f` | 13.1, 13.8, 13.8 | 10.5, 11.8, 10.2 | Equal with `a6b406fe`, and faster on 400 shards |
 | Slowest search beside the amendment of 16 MB, ms | `82406c3f` | 22, 24, 17 | 13, 17, 17 | 34, 18, 26 against 15, 22, 20 with `a6b406fe` |
-| Node's processor time per search on one shard, µs | `a6b406fe` | 587, 577, 592 | 539, 519, 552 | Equal with `82406c3f` |
+| Node's processor time per search on one shard, µs | `a6b406fe` | 587, 577, 592 | 539, 519, 552 | Yes. The median is [8% higher alone](#searches-alone). With `82406c3f`, the ranges overlapped. |
 | p99 at 3,000 searches/s on one shard, ms | `82406c3f` | 9.1, 11.3, 11.1 | 9.2, 8.6, 8.5 | Equal with `a6b406fe` |
 | Change of a wall on 4 shards, ms | `a6b406fe` | 20, 25, 28, 25, 22, 22 | 18, 19, 18, 17, 17, 18 | Not run again. The releases had different cores. |
 | Change of a wall on 400 shards beside writes, ms | `a6b406fe` | 67, 73, 69 | 62, 63, 66 | Equal beside searches |
 | Batch searches' share with a timeout of 1 s | `a6b406fe` | 56%, 79%, 104% | 117%, 94%, 93% | Not run again. The ranges overlap, and the 56% is of the highest measured capacity. |
 
-With `a6b406fe`, the medians of writes on 400 shards, of short writes and of reads of five passages were also 0.1 to 2.4 ms higher. With `82406c3f`, most of them were not.
+With `a6b406fe`, the medians of writes on 400 shards, of short writes and of reads of five passages were also 0.4 to 2.4 ms higher. With `82406c3f`, most of them were not.
 
-A delete of one document takes 8 to 12 ms instead of 17 to 19. An update of 500 documents is about 15% faster, and a node is idle sooner after a load.
+A delete of one document takes 8 to 12 ms instead of 17 to 19. An update of 500 documents takes 13% to 21% less time, and a node is idle sooner after a load of 5 million passages.
 
 ### Why files load more slowly
 
 `perf record` sampled three loads of 600 such files for each release, on one core of a busy machine, with a build shortly before `82406c3f`. The client had 16% more samples (2,764 against 2,373).
 They are spread over the fixes of the plain text reader and the splitter: `find_text_margins`, `find_page_labels`, `TokenCheck::is_safe_cut` and the tokenizer that it calls. The nodes and gateways had 7% more
-(20,711 against 19,434), with no function above 1.2% of the total among the additions. The same files also give 2% more passages (68,993 against 67,678), so a load's time grows by 2% more than its rate in passages shows.
-The causes of the other differences were not looked for.
+(20,711 against 19,434), and no function gained more than 1.2% of the total. The same files also give 2% more passages (68,993 against 67,678), so a load's time grows by 2% more than its rate in passages shows.
+The causes of the other differences are unknown.
+
+## Searches alone
+
+`f0a5787c` and 0.3.0 each had two clusters with one shard of 5 million passages. `bench/node/compare_builds.sh time 3000` measured one at a time, on the same cores, in four rounds of 5 s.
+A semicolon separates the two clusters. None of 480 checked answers was wrong.
+
+| At 3,000 mixed searches a second | 0.4.0 | 0.3.0 |
+|---|---|---|
+| Node's processor time per search, µs | 573, 538, 563, 536; 580, 562, 590, 585 | 527, 549, 530, 516; 527, 524, 531, 521 |
+| The gateway's, µs | 424, 394, 400, 376; 398, 389, 378, 384 | 391, 381, 388, 380; 405, 382, 390, 353 |
+| p99 at the client, ms | 39, 25, 27, 17; 23, 18, 25, 30 | 23, 58, 33, 16; 41, 16, 17, 11 |
+
+The node's median is 568 µs against 527. No commit from `82406c3f` to `a6b406fe` changes `src/index` or `src/search`, and the difference was neither bisected nor profiled.
 
 ## Writes and loads alone
 
