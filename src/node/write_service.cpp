@@ -39,8 +39,9 @@ bool adds_data(const proto::WriteBatch& batch) {
           !is_delete_mark_update(start.definition()));
 }
 
+// Only a change by filter uses replica_count.
 Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch batch, bool is_disk_full,
-                                     TimePoint deadline) {
+                                     size_t replica_count, TimePoint deadline) {
   if (Clock::now() > deadline) {
     return make_error(ErrorCode::kOverloaded, "the write's deadline passed before its digests were checked");
   }
@@ -48,7 +49,7 @@ Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch 
     if (is_disk_full && adds_data(batch)) {
       return make_full_disk_error(data.store->get_shard());
     }
-    return encode_filter_change(data, std::move(*batch.mutable_filter_change()));
+    return encode_filter_change(data, std::move(*batch.mutable_filter_change()), replica_count);
   }
   proto::WriteBatch expanded = batch;
   DRIFTLESS_RETURN_IF_ERROR(expand_batch(expanded));
@@ -279,10 +280,12 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
   };
   auto check_write = [this, ticket = request.ticket(), deadline, is_small,
                       is_disk_full = host_.is_disk_full(shard), data = std::move(*data),
+                      replica_count = request.batch().has_filter_change() ? host_.list_replicas().size() : 0,
                       batch = std::move(*request.mutable_batch()),
                       on_applied = std::move(on_applied)]() mutable -> Callback<void()> {
     auto log_write = [this, ticket, deadline, is_small,
-                      payload = check_and_encode(*data, std::move(batch), is_disk_full, deadline),
+                      payload =
+                          check_and_encode(*data, std::move(batch), is_disk_full, replica_count, deadline),
                       on_finished = WriteCallback(std::move(on_applied))]() mutable {
       propose_write(ticket, std::move(payload), deadline,
                     is_small ? batcher_.track_proposal(std::move(on_finished)) : std::move(on_finished));

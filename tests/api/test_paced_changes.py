@@ -3,6 +3,7 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from support.client import Client
 from support.metrics import read_node_metric
 from support.waiting import wait_until
@@ -10,8 +11,10 @@ from support.waiting import wait_until
 PASSAGE_COUNT = 12_000
 
 
-def test_large_change_yields_to_searches_and_ends(start_cluster):
-    cluster = start_cluster(shards=3, replicas=1, nodes=1, gateways=1, etcd_members=1)
+# Each of 96 shards has under 128 KiB of text, so it takes a paced step only if its first step is smaller.
+@pytest.mark.parametrize("shard_count", [3, 96])
+def test_large_change_yields_to_searches_and_ends(start_cluster, shard_count):
+    cluster = start_cluster(shards=shard_count, replicas=1, nodes=1, gateways=1, etcd_members=1)
     client = cluster.client
     text = "The rent is due. " * 40
     client.load_passages(

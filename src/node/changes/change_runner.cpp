@@ -38,9 +38,24 @@ constexpr size_t kScannedVersionCount = 65536;
 constexpr milliseconds kMaxTurnWait{2000};
 // Of a paced step, on all replicas.
 constexpr milliseconds kPacedStepProcessorTime{20};
+// One step without a turn on each replica of a node adds up to at most this many paced steps.
+constexpr size_t kMaxUnscheduledStepCount = 32;
 
 StepLimits get_paced_step_limits() {
   return {.passage_count = 512, .text_bytes = size_t{128} << 10, .cost_bytes = size_t{128} << 10};
+}
+
+// For a step without a turn. All shards may take one at once, and share the apply queues of their nodes.
+StepLimits compute_unscheduled_step_limits(size_t replica_count) {
+  const auto scale_limit = [replica_count](size_t limit) {
+    return std::clamp<size_t>(limit * kMaxUnscheduledStepCount / std::max<size_t>(replica_count, 1), 1,
+                              limit);
+  };
+  // A lower cost_bytes would lower the cost at which the applier rejects the step too.
+  StepLimits limits = get_paced_step_limits();
+  limits.passage_count = scale_limit(limits.passage_count);
+  limits.text_bytes = scale_limit(limits.text_bytes);
+  return limits;
 }
 
 bool has_blocked_writes(const ReplicaData& data) {
@@ -62,7 +77,8 @@ std::string encode_record(proto::FilterChangeRecord record) {
 }
 
 Result<proto::FilterChangeStep> plan_first_step(const ReplicaData& data,
-                                                const proto::FilterChangeRecord& record) {
+                                                const proto::FilterChangeRecord& record,
+                                                size_t replica_count) {
   const auto view = create_shard_view(data);
   DRIFTLESS_RETURN_IF_ERROR(view);
   const proto::ShardState& state = (*view)->get_state();
@@ -82,8 +98,7 @@ Result<proto::FilterChangeStep> plan_first_step(const ReplicaData& data,
     }
     candidates.versions = std::move(matches->versions);
   }
-  // All shards of a node take this step at once.
-  StepLimits limits = get_paced_step_limits();
+  StepLimits limits = compute_unscheduled_step_limits(replica_count);
   limits.max_document_text_bytes = kMaxFirstStepDocumentBytes;
   Result<StepPlan> plan = plan_step(**view, *queue, data.store->get_change_cache(),
                                     queue->get_changes().size() - 1, candidates, {}, limits);
@@ -96,10 +111,11 @@ Result<proto::FilterChangeStep> plan_first_step(const ReplicaData& data,
 
 }  // namespace
 
-std::string encode_filter_change(const ReplicaData& data, proto::FilterChangeRecord record) {
+std::string encode_filter_change(const ReplicaData& data, proto::FilterChangeRecord record,
+                                 size_t replica_count) {
   if (record.has_start()) {
     // After an error, the ChangeRunner takes that step.
-    if (Result<proto::FilterChangeStep> step = plan_first_step(data, record)) {
+    if (Result<proto::FilterChangeStep> step = plan_first_step(data, record, replica_count)) {
       *record.mutable_start()->mutable_first_step() = std::move(*step);
     }
   }
@@ -200,12 +216,15 @@ void ChangeRunner::continue_changes(ShardId shard) {
   if (lacks_turn && (run.pending_step_count > 0 || Clock::now() < run.large_step_time + kMaxTurnWait)) {
     return;
   }
+  StepLimits limits = is_paced ? get_paced_step_limits() : StepLimits();
+  if (lacks_turn || (may_wait && !has_started && !has_step_capacity())) {
+    limits = compute_unscheduled_step_limits(host_.list_replicas().size());
+  }
   run.has_turn |= is_paced;
   run.is_planning = true;
   planners_.submit(
       [this, shard, data = driver->get_data(), plan = std::move(run.plan),
-       is_disk_full = host_.is_disk_full(shard), is_paced,
-       limits = is_paced || lacks_turn ? get_paced_step_limits() : StepLimits()]() mutable {
+       is_disk_full = host_.is_disk_full(shard), is_paced, limits]() mutable {
         if (is_paced) {
           wait_for_step_budget();
         }

@@ -12,8 +12,10 @@
 namespace driftless {
 
 // Returns the log payload of a gateway's record. It adds the first step to a start if it can, so that a small
-// change takes one entry. It reads the disk.
-std::string encode_filter_change(const ReplicaData& data, proto::FilterChangeRecord record);
+// change takes one entry. That step shrinks with replica_count, the number of replicas on this node. It reads
+// the disk.
+std::string encode_filter_change(const ReplicaData& data, proto::FilterChangeRecord record,
+                                 size_t replica_count);
 
 // Used on the loop's thread, except for the constructor and stop().
 class ChangeRunner {

@@ -348,7 +348,7 @@ void ChangeService::handle_revoked_changes(proto::RevokedChangesRequest request,
 
 void ChangeService::wait_for_progress(ReplicaDataPointer data, FilterChangeStatusRequest request,
                                       TimePoint deadline, Responder<FilterChangeStatusResponse> respond) {
-  if (Clock::now() < deadline && should_wait(data->store->get_state(), request)) {
+  if (Clock::now() < deadline && should_wait(*data->store->share_state(), request)) {
     loop_.post_after(kStatusCheckInterval,
                      [this, deadline, data = std::move(data), request = std::move(request),
                       respond = std::move(respond)]() mutable {
