@@ -39,7 +39,24 @@ longest goes first. The tester's script updated 400,000 passages in 96 shards, o
 
 The update on full nodes was not repeated, so it is unknown whether its 195 epochs with a stalled replica are gone.
 
+An independent tester (a model) then showed that two kinds of step bypass that limit: the first, and the one after 2 s without a turn. With 400 shards on three nodes and five cores, an update of 500,000 passages got a 503 after 11 s,
+and so did puts and gets. With 96 shards, unrelated puts took up to 5.5 s, and those of matched passages 9.8 s.
+
+On a node with over 32 replicas, both kinds now shrink in proportion, so that one on each replica adds up to 4 MiB of text. So does a first step that the start has omitted, unless the node has room for a large one; it had the full size.
+The wait for a change's progress also no longer copies the shard's state every 2 ms. The tester's script ran on seven cores of a busy machine, and the builds alternated:
+
+| Shards | Build | Update | Slowest unrelated put | Slowest put of a matched passage | Slowest get |
+|---|---|---|---|---|---|
+| 400 | Before | 24 s; 20 s | 7.4 s; 6.8 s | 503 after 10 s, twice | 503 after 3 s, twice |
+| 400 | After | 31 s; 20 s | 1.5 s; 0.7 s | 2.4 s; 1.5 s | 0.7 s; 0.5 s |
+| 96 | Before | 28 s | 1.8 s | 3.0 s | 1.1 s |
+| 96 | After | 24 s | 0.9 s | 1.7 s | 0.6 s |
+
+The run of 31 s had the busiest machine. The tester's five cores were not tried again. Steps that writes wait for still bypass the limit at their full size, and the limit on evaluated metadata does not shrink.
+
 ## Cost
+
+On a node with 400 replicas, a change takes a second entry on a shard from about 40 passages or 10 KiB of text on, instead of 512 or 128 KiB. Its effect on the latency of such changes was not measured.
 
 With 6 shards, the update of 400,000 passages took 15.4 and 16.4 s before the limit for the node, and 14.4 and 17.6 s with it.
 

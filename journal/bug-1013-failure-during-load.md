@@ -42,6 +42,22 @@ The documents of that script have over 16 KiB, so they wait in the window behind
 The killed node was in sync again 20 s after its restart, instead of 13 s. Until then the load runs at most at a third of one client's speed, which also holds while an evicted slow node stores the log
 but cannot apply it in time. The pauses need cluster version 2.
 
+An independent tester (a model) measured the pauses on one shard of three nodes. Small writes passed within 0.3 s.
+
+| Run | Result |
+|---|---|
+| 64 bulk clients; a node is killed and restarted | While it catches up, the rate falls to about a quarter, and lines get a 429 after 8 s, in both runs. In the one that saw the admission, that continued for about 8 s after it. Before the fix, no write succeeded for about 20 s. |
+| 24 clients write documents; busy loops share one node's core | 250 documents a second just after its eviction, then 47 for the remaining 44 s, as before the eviction. |
+
+Both remain. The pauses last as long as the member lags, even if it does not gain. A time limit was not tried: it would leave a slow member out for the whole load.
+A request also keeps the `is_throttled` of its arrival while it waits. Evaluating that at each decision was tried and dropped, because its gain could not be measured: in one run with it and two without, [bug 1122](bug-1122-purge-blocks-load.md) stopped the writes first.
+
+The tester has three further leads, none of them confirmed:
+
+- Steps of updates ignore `has_lagging_candidate`, so a returning replica may stay out for a whole update.
+- A floor queues behind user writes in `propose_queued_writes`, so 512 unapplied entries or 32 MiB on shard 0 should delay a failover.
+- Once, a node died while SIGSTOP held it, without a log line. The same seed passed, so it was probably a signal from outside the test.
+
 ## Tests
 
 `ApplyBacklog.beyond_the_trimmed_log_delays_the_admission` in the simulator.

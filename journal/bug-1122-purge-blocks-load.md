@@ -1,0 +1,38 @@
+# Bug 1122: the purge of replaced passages blocks a load
+
+It is open. Release 0.3.0 has the pauses and evictions too.
+
+## Found by
+
+An independent tester (a model) saw two pauses of about 15 s on a disk, and none on tmpfs. A model then reproduced such pauses while it measured [bug 1013](bug-1013-failure-during-load.md).
+
+## How it showed
+
+One shard is on three nodes with one thread each, which share seven cores and one disk of a busy machine. 64 clients keep writing batches of 1,000 passages with random IDs out of 100,000, about 25,000 passages a second.
+From 20 to 30 s after the start, all writes of the shard pause, and healthy replicas are evicted.
+
+| Build | Fault | Result |
+|---|---|---|
+| 0.4.0, three runs | A node was killed and restarted earlier | No large write succeeded for at least 12, 16 and 28 s. The primary was evicted. Large and small writes got 503s. |
+| 0.4.0, one run of 52 s | None | One eviction, 14 large writes with a 503 and 35 with a 429. Small writes took up to 5.6 s. |
+| 0.3.0, one run of 52 s | None | Two evictions and no error. Large writes took up to 9.1 s, and small ones 8.3 s. |
+
+These runs do not decide whether 0.4.0 is worse. The contents were not compared afterwards.
+
+## Cause
+
+`TableShardStore::purge_until` holds `maintenance_mutex_` until it has purged all versions that one period of 10 s has superseded. It rewrites each affected record of the vector file, and punches a hole for it.
+The apply thread needs that mutex in `limit_pack_backlog` once the unpacked texts have a backlog, which a load causes within seconds.
+In one sample of the stacks during a pause, an apply thread of each node was in `TableShardStore::apply`. The one that was inspected waited for a mutex, and its node's purge was in `erase_vectors`.
+
+## Fix
+
+None, and none was tried. The purge could release the mutex while it erases vectors, or between smaller batches. Erasures rely on the same function, so that needs their tests and a review of what the mutex protects.
+
+## Cost
+
+None.
+
+## Tests
+
+None.
