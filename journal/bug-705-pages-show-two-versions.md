@@ -33,3 +33,6 @@ One read of a document for each hit, which counts toward a key's `max_rate` and 
 
 An independent tester (a model) saw old metadata above an amended context in 7 of 10 hits, with a key that has `max_rate`. A hit was confirmed by its text, so a later version with the same text passed.
 It is now confirmed by its `version`. `test_context_shows_no_later_version_after_a_refused_first_read` shows that.
+
+That first replaced the comparison of texts, and the next tester found that a caller whom a wall excludes gets no version. A hit is now confirmed by its version, text and metadata together,
+which `test_hit_without_a_version_is_confirmed_by_its_content` shows. For such a caller, a later version in which all hits are unchanged still passes after a refused first read, and is then the only one on display.

@@ -25,6 +25,7 @@ pytestmark = pytest.mark.xdist_group("changes_under_pages")
 
 SMALL_CLUSTER = {"shards": 1, "replicas": 1, "nodes": 1, "gateways": 1, "controllers": 1}
 CHANGED = "The document has changed. Search again"
+REFUSAL_OF_ONE_READ = "(fetch = send, Promise.resolve(new Response('{}', {status: 429})))"
 
 
 @pytest.fixture(scope="module")
@@ -72,11 +73,7 @@ def test_context_shows_no_later_version_than_the_hits(browser, cluster, path):
 def test_context_shows_no_later_version_after_a_refused_first_read(browser, cluster):
     write_contracts(cluster.client, {"cure": ["The cure is prompt.", "The rent is low."]}, status="signed")
     browser.get(f"{cluster.urls[0]}/search")
-    intercept_requests(
-        browser,
-        "v1/document?id=cure&start=0&limit=1",
-        "(fetch = send, Promise.resolve(new Response('{}', {status: 429})))",
-    )
+    intercept_requests(browser, "v1/document?id=cure&start=0&limit=1", REFUSAL_OF_ONE_READ)
     browser.execute_script("location.hash = 'match=cure'")
     wait_for_count(browser, "#hits > li", 1)
     write_contracts(cluster.client, {"cure": ["The cure is prompt.", "The rent is high."]}, status="draft")
@@ -189,6 +186,22 @@ def test_more_reranked_results_obey_a_new_wall(browser, keyed_gateway):
     press_button(browser, "More results")
     wait_for_count(browser, "#more-hits[hidden]", 1)
     assert len(read_texts(browser, "#hits > li")) == 10
+
+
+@pytest.mark.parametrize(("text", "fee"), [("The waiver is late.", 1.5), ("The waiver is due.", 2.5)])
+def test_hit_without_a_version_is_confirmed_by_its_content(browser, keyed_gateway, text, fee):
+    url, admin = keyed_gateway
+    write_contracts(admin, {"waiver": ["The waiver is due.", "The fee is low."]}, fee=1.5)
+    name = f"excluded-{fee}"
+    secret = create_key(admin, name)
+    put_wall(admin, name, {"document": "other"}, deny=[f"key:{name}"])
+    browser.get(url)
+    sign_in(browser, secret)
+    intercept_requests(browser, "v1/document?id=waiver&start=0&limit=1", REFUSAL_OF_ONE_READ)
+    search_until(browser, "waiver", "Full answer", match="waiver")
+    write_contracts(admin, {"waiver": [text, "The fee is high."]}, fee=fee)
+    press_button(browser, "Show context")
+    wait_for_texts(browser, ".neighbors + button", [CHANGED])
 
 
 def test_polling_fails_no_search_of_a_rate_limited_key(browser, keyed_gateway):

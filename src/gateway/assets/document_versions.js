@@ -15,7 +15,11 @@ export class DocumentChangedError extends Error {
 const fetchPage = (documentId, start, limit) =>
   requestOptionalJson(`v1/document?id=${encodeURIComponent(documentId)}&start=${start}&limit=${limit}`);
 
-// A search does not return digests. A read that finds a hit at its version supplies the digest of the hit's version.
+// The version is null for a caller that a wall excludes. The numbers in a hit's metadata may be their source text.
+const describePassage = ({ id, version, text, metadata }) => JSON.stringify([id, String(version), text,
+  Object.keys(metadata).sort().map((field) => [field, [metadata[field]].flat().map((value) => String(Number(String(value)) || value))])]);
+
+// A search does not return digests. A read that finds a hit unchanged supplies the digest of the hit's version.
 export class DocumentVersions {
   #digests = new Map();
   // For each document on display, its hits in the first answer that had any.
@@ -44,7 +48,7 @@ export class DocumentVersions {
   async #confirmHits(documentId, newHits) {
     const confirmHit = async (hit) => {
       const [passage] = (await this.#readUnchangedPage(documentId, getIndex(hit), 1)).passages;
-      if (passage?.id !== hit.id || String(passage.version) !== String(hit.version)) {
+      if (!passage || describePassage(passage) !== describePassage(hit)) {
         throw new DocumentChangedError(documentId);
       }
       this.#confirmedHits.add(hit);
