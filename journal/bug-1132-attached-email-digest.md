@@ -29,3 +29,6 @@ Writing it anew with its own line ends was tried first, and reproduced only 112 
 
 An independent tester (a model) found that an attached e-mail was refused if its first line is no header field, such as `Microsoft Mail Internet Headers Version 2.0`. GMime skips that line only within another e-mail.
 The reader now drops such lines, and still hashes all bytes. Parsing what GMime writes would change the line ends, and so the hashes, of nested attachments.
+
+A later tester found that skipping the lines before a header also skipped the body of an e-mail without one. The search for a header now ends at the first blank line, so that attachment is refused by name, as in 0.3.0.
+The tester's script failed before, and its unit test ran only after the fix.

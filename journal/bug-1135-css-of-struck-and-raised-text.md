@@ -36,3 +36,5 @@ An independent tester (a model) found four inputs whose live text left its sente
 | `vertical-align: super` made a note of `30` in `within 30 days` | Text that CSS raises is a superscript only if no white space precedes it. |
 
 None of 352 public e-mails and templates changed.
+
+A later tester found that the common reset `*[x-apple-data-detectors]` then cancelled every strike. A selector of only an attribute or a state now undoes nothing, and `:link` only the strike of a link.

@@ -89,6 +89,17 @@ def test_phrase_skips_no_url_that_the_html_shows(load_bodies):
             "<i>3</i>0 days",
             "0 days\n\n3",
         ),
+        (
+            "*[x-apple-data-detectors] { text-decoration: none !important } :link { text-decoration: underline }"
+            "i { text-decoration: line-through }",
+            "<i>3</i>0 days",
+            "0 days\n\n3",
+        ),
+        (
+            "i { text-decoration: line-through } p > :last-child { text-decoration: none }",
+            "<p><i>3</i>0",
+            "30",
+        ),
         (":is(del, i, s) ins { text-decoration: line-through }", "in <i>30</i> days", "in 30 days"),
         ("i { vertical-align: super }", "pay within <i>30</i> days", "pay within 30 days"),
         ("i { vertical-align: super }", "the rent<i>1</i> is due", "the rent is due\n\n1"),

@@ -52,14 +52,17 @@ std::optional<std::string_view> find_attached_message(std::string_view file_byte
 }
 
 std::string_view skip_message_preamble(std::string_view bytes) {
-  while (!bytes.empty()) {
-    const std::string_view line = bytes.substr(0, bytes.find('\n'));
+  for (std::string_view rest = bytes; !rest.empty();) {
+    const std::string_view line = rest.substr(0, rest.find('\n'));
+    if (line.empty() || line == "\r") {
+      break;  // What follows is the body.
+    }
     const size_t name_size = line.find_first_of(": \t");
     const size_t colon_offset = line.find_first_not_of(" \t", name_size);
     if (name_size != 0 && colon_offset != std::string_view::npos && line[colon_offset] == ':') {
-      break;
+      return rest;
     }
-    bytes.remove_prefix(std::min(line.size() + 1, bytes.size()));
+    rest.remove_prefix(std::min(line.size() + 1, rest.size()));
   }
   return bytes;
 }

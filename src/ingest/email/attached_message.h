@@ -14,8 +14,8 @@ std::optional<std::string_view> find_attached_message(std::string_view file_byte
                                                       std::string_view boundary,
                                                       std::string_view serialized_bytes);
 
-// Returns bytes from their first header field on. GMime skips other lines in an attached e-mail, but refuses
-// a file that starts with one.
+// Returns bytes from their first header field on, or whole if none precedes a blank line. GMime skips other
+// lines in an attached e-mail, but refuses a file that starts with one.
 std::string_view skip_message_preamble(std::string_view bytes);
 
 }  // namespace driftless

@@ -51,11 +51,19 @@ std::string remove_selector_arguments(std::string_view selector_list) {
   return result;
 }
 
-// Returns the name, classes and ID with which the last compound of selector starts, or "*".
+// Returns the name, classes and ID with which the last compound of selector starts. Without those, it is "*"
+// for a position, "a" for a link, and empty for an attribute or a state, which hardly any element has.
 std::string_view find_selector_subject(std::string_view selector) {
   selector.remove_prefix(selector.find_last_of(" \t\r\n>+~") + 1);
-  selector = selector.substr(0, selector.find_first_of(":["));
-  return selector.empty() ? "*" : selector;
+  const std::string_view subject = selector.substr(0, selector.find_first_of(":["));
+  if (!subject.empty() && subject != "*") {
+    return subject;
+  }
+  selector.remove_prefix(subject.size());
+  if (starts_with_any(selector, {":link", ":visited", ":any-link"})) {
+    return "a";
+  }
+  return starts_with_any(selector, {"[", ":hover", ":active", ":focus"}) ? "" : "*";
 }
 
 bool has_class(std::string_view classes, std::string_view name) {

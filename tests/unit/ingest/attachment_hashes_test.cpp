@@ -33,6 +33,13 @@ TEST(AttachmentHashesTest, attached_email_without_a_body_is_read) {
   EXPECT_EQ(contents.attachment_hashes.at("b.eml"), compute_sha256("Subject: Bid"));
 }
 
+TEST(AttachmentHashesTest, body_of_an_attached_email_without_a_header_is_no_preamble) {
+  const std::string bytes = "\r\nWe accept.\r\n\r\nFrom: ann@example.com\r\n\r\nPlease confirm.";
+  const FileContents contents =
+      convert_document_bytes("a.eml", attach_bytes("message/rfc822; name=b.eml", bytes)).value();
+  EXPECT_FALSE(contents.documents.at(1).passages.has_value());
+}
+
 TEST(AttachmentHashesTest, attached_email_with_a_line_before_its_header_is_read) {
   const std::string bytes = "Microsoft Mail Internet Headers Version 2.0\r\nSubject: Bid\r\n\r\nWe bid.";
   const FileContents contents =
