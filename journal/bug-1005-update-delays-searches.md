@@ -72,3 +72,5 @@ In 12 of the update's 20 seconds, p99 of the searches was between 130 and 610 ms
 With `--count 1000000` and four shards instead, each of two runs had two periods of 10 to 12 s without an answered search, from about 13 s after the update's start. The machine's load average was about 70 on 32 cores.
 30 and 36% of the searches had no full answer. The slowest put of the first run took 6.1 s. In the second, three puts got a 503, and the controller evicted replicas as stalled. The cause was not found.
 A third run had such periods of 12, 3 and 3 s, evictions and one 503. Samples of its threads show that the apply threads got about a third of their core then, and the repair, text packs, word index and compactions much of the rest.
+
+Those periods without an answer were [bug 1165](bug-1165-training-stops-searches.md), which is fixed.

@@ -39,3 +39,8 @@ The floor is still logged after the earlier entries, so it waits for their trans
 
 `leaves_two_thirds_of_the_time_to_a_split`, and `tests/cluster/test_split_during_load.py`, which is marked `long`. `test_failover_does_not_wait_for_a_write_of_shard_0` has two failovers beside a write whose apply is blocked.
 The simulator checks that each fence, and each majority that answers a read of the floors, covers the published entries.
+
+## What stays open
+
+The original script still exceeded its limit of 2.5 s in 6 of 11 runs on a busy machine, with 1.6 to 5.1 s. Release 0.3.0 had 2.8 to 7.5 s. With the same load on another shard, four failovers took 1.6 to 1.7 s.
+A floor is still logged behind the earlier writes of shard 0. No further fix was tried.

@@ -54,7 +54,7 @@ class SourceCounter {
 // Byte pair encoding in one pass: it parses each text with the symbols so far, and merges two that succeed
 // each other in enough sources.
 std::vector<std::string_view> list_candidates(std::span<const TrainingText> texts, size_t text_bytes,
-                                              SymbolTrie& trie) {
+                                              SymbolTrie& trie, absl::FunctionRef<bool()> should_stop) {
   struct Sequence {
     size_t begin;
     size_t end;
@@ -65,7 +65,7 @@ std::vector<std::string_view> list_candidates(std::span<const TrainingText> text
   TextAtoms atoms;
   std::vector<Sequence> sequences;
   uint32_t source = 0;
-  for (size_t index = 0; index < texts.size(); ++index) {
+  for (size_t index = 0; index < texts.size() && !should_stop(); ++index) {
     source += index > 0 && texts[index].source != texts[index - 1].source ? 1 : 0;
     atoms.split_text(texts[index].text);
     trie.prefetch_nodes(atoms);
@@ -97,12 +97,12 @@ std::vector<std::string_view> list_candidates(std::span<const TrainingText> text
 }
 
 SymbolCounts count_uses(std::span<const TrainingText> texts, std::span<const std::string_view> symbols,
-                        const SymbolTrie& trie) {
+                        const SymbolTrie& trie, absl::FunctionRef<bool()> should_stop) {
   SymbolCounts counts{.text_count = static_cast<uint32_t>(texts.size())};
   std::vector<uint32_t> use_counts(symbols.size());
   TextAtoms atoms;
-  for (const TrainingText& text : texts) {
-    atoms.split_text(text.text);
+  for (size_t index = 0; index < texts.size() && !should_stop(); ++index) {
+    atoms.split_text(texts[index].text);
     trie.prefetch_nodes(atoms);
     std::optional<size_t> context;  // Set within a literal.
     for (size_t begin = 0; begin < atoms.get_count();) {
@@ -143,13 +143,15 @@ std::vector<std::string_view> select_symbols(SymbolCounts counts) {
 
 }  // namespace
 
-std::string train_symbol_table(std::span<const TrainingText> texts) {
+std::string train_symbol_table(std::span<const TrainingText> texts, absl::FunctionRef<bool()> should_stop) {
   const size_t text_bytes = std::transform_reduce(texts.begin(), texts.end(), size_t{0}, std::plus(),
                                                   [](const TrainingText& text) { return text.text.size(); });
   const size_t max_node_count = std::min(text_bytes / 16 + kMaxSymbolBytes, kMaxCandidateNodeCount);
   SymbolTrie candidate_trie(max_node_count);
-  const std::vector<std::string_view> candidates = list_candidates(texts, text_bytes, candidate_trie);
-  const std::vector<std::string_view> symbols = select_symbols(count_uses(texts, candidates, candidate_trie));
+  const std::vector<std::string_view> candidates =
+      list_candidates(texts, text_bytes, candidate_trie, should_stop);
+  const std::vector<std::string_view> symbols =
+      select_symbols(count_uses(texts, candidates, candidate_trie, should_stop));
 
   SymbolTrie trie(max_node_count);
   TextAtoms atoms;
@@ -159,7 +161,7 @@ std::string train_symbol_table(std::span<const TrainingText> texts) {
       trie.insert_symbol(atoms, 0, atoms.get_count(), symbol);
     }
   }
-  return SymbolTable::serialize_counts(count_uses(texts, symbols, trie));
+  return SymbolTable::serialize_counts(count_uses(texts, symbols, trie, should_stop));
 }
 
 }  // namespace driftless

@@ -1,6 +1,8 @@
 // Chooses the symbols of a SymbolTable from sample texts.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <span>
 #include <string>
@@ -13,7 +15,9 @@ struct TrainingText {
   uint64_t source = 0;
 };
 
-// Returns the input of SymbolTable::parse_bytes. Each symbol occurs in one of the texts.
-std::string train_symbol_table(std::span<const TrainingText> texts);
+// Returns the input of SymbolTable::parse_bytes. Each symbol occurs in one of the texts. A pass over the
+// texts ends when should_stop returns true, which gives a poor table.
+std::string train_symbol_table(
+    std::span<const TrainingText> texts, absl::FunctionRef<bool()> should_stop = [] { return false; });
 
 }  // namespace driftless

@@ -61,10 +61,10 @@ Result<DictionarySample> read_sample(VersionRange range, RowGroupSource read_gro
   return sample;
 }
 
-proto::PackDictionary train_message(std::span<const TrainingText> texts) {
+proto::PackDictionary make_message(std::string_view symbol_table, const DictionarySample& sample) {
   proto::PackDictionary message;
-  message.set_symbol_table(compress_bytes(train_symbol_table(texts)));
-  message.set_sample_count(texts.size());
+  message.set_symbol_table(compress_bytes(symbol_table));
+  message.set_sample_count(sample.texts.size());
   return message;
 }
 
@@ -86,7 +86,8 @@ Result<bool> needs_rival(uint64_t pack_index, const TextDictionary& incumbent, R
 
 Result<TextDictionaryPointer> choose_pack_dictionary(uint64_t pack_index, uint64_t pack_count,
                                                      const TextDictionaryPointer& incumbent,
-                                                     RowGroupSource read_group) {
+                                                     RowGroupSource read_group,
+                                                     absl::FunctionRef<bool()> should_stop) {
   const Result<bool> is_needed = incumbent ? needs_rival(pack_index, *incumbent, read_group) : true;
   DRIFTLESS_RETURN_IF_ERROR(is_needed);
   if (!*is_needed) {
@@ -95,9 +96,16 @@ Result<TextDictionaryPointer> choose_pack_dictionary(uint64_t pack_index, uint64
   const uint64_t end_index = std::min(pack_count, pack_index + kSamplePackCount);
   const VersionRange range{(end_index - std::min(end_index, kSamplePackCount)) * kPackVersionCount,
                            end_index * kPackVersionCount};
-  const Result<DictionarySample> sample = read_sample(range, read_group);
+  bool has_stopped = false;
+  const auto poll_stop = [&] { return has_stopped = has_stopped || (incumbent && should_stop()); };
+  const Result<DictionarySample> sample =
+      read_sample(range, [&](Version version) { return poll_stop() ? TextRows() : read_group(version); });
   DRIFTLESS_RETURN_IF_ERROR(sample);
-  proto::PackDictionary message = train_message(sample->texts);
+  const std::string symbol_table = train_symbol_table(sample->texts, poll_stop);
+  if (has_stopped) {
+    return incumbent;
+  }
+  proto::PackDictionary message = make_message(symbol_table, *sample);
   message.set_source_begin_version(range.begin);
   message.set_source_end_version(range.end);
   message.set_expected_size_permille(
@@ -119,7 +127,8 @@ Result<TextDictionaryPointer> acquire_shared_dictionary(Version begin, Version e
     return dictionary;
   }
   return read_sample({begin, end}, read_group).map([&](const DictionarySample& sample) {
-    TextDictionaryPointer dictionary = TextDictionary::load(train_message(sample.texts));
+    TextDictionaryPointer dictionary =
+        TextDictionary::load(make_message(train_symbol_table(sample.texts), sample));
     shared = dictionary;
     sampled_count = end - begin;
     return dictionary;

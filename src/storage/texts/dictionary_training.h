@@ -14,9 +14,10 @@ using RowGroupSource = absl::FunctionRef<Result<TextRows>(Version)>;
 
 // Returns the dictionary for a pack of a shard that has pack_count packs with it. That is incumbent, unless
 // it is null or a new one is clearly better. A training takes up to two seconds, and is rare.
-[[nodiscard]] Result<TextDictionaryPointer> choose_pack_dictionary(uint64_t pack_index, uint64_t pack_count,
-                                                                   const TextDictionaryPointer& incumbent,
-                                                                   RowGroupSource read_group);
+// It is also incumbent, if there is one, once should_stop has returned true.
+[[nodiscard]] Result<TextDictionaryPointer> choose_pack_dictionary(
+    uint64_t pack_index, uint64_t pack_count, const TextDictionaryPointer& incumbent,
+    RowGroupSource read_group, absl::FunctionRef<bool()> should_stop = [] { return false; });
 
 // Returns a dictionary that all shards of the process share, so that it stays in the processor's caches. It
 // may have words of any shard's deleted texts, and so must never be stored. begin starts a group.

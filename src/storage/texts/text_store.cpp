@@ -5,6 +5,7 @@
 
 #include "common/concurrency/pacer.h"
 #include "common/concurrency/parallel.h"
+#include "common/concurrency/search_precedence.h"
 #include "storage/shard/store_rows.h"
 #include "storage/shard/unreferenced_versions.h"
 #include "storage/tables/row_cursor.h"
@@ -516,9 +517,11 @@ Result<TextDictionaryPointer> TextStore::choose_dictionary(uint64_t pack_index,
   Result<TextDictionaryPointer> dictionary =
       end_index > 0 ? (*packs)[end_index - 1]->get_dictionary() : nullptr;
   if (end_index <= pack_index && (may_train_rival || !*dictionary)) {
-    dictionary =
-        choose_pack_dictionary(pack_index, std::max<uint64_t>(pack_index + 1, packs->size()), *dictionary,
-                               [&](Version version) { return read_live_group(version, replacements); });
+    dictionary = choose_pack_dictionary(
+        pack_index, std::max<uint64_t>(pack_index + 1, packs->size()), *dictionary,
+        [&](Version version) { return read_live_group(version, replacements); },
+        // Searches wait for that apply, and all replicas train at the same pack.
+        [&] { return is_pack_awaited_ && is_serving_searches(Clock::now()); });
     DRIFTLESS_RETURN_IF_ERROR(dictionary);
   }
   // A new dictionary has only live symbols, also if it equals one that has been erased.

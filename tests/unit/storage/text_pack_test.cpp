@@ -294,6 +294,15 @@ TEST(DictionaryTrainingTest, replaces_the_incumbent_only_for_another_kind_of_tex
   EXPECT_EQ(choose_pack_dictionary(96, 97, mature, english).value(), mature);
   EXPECT_EQ(choose_pack_dictionary(64, 65, mature, german).value(), mature);
   EXPECT_NE(choose_pack_dictionary(64, 65, mature, english).value(), mature);
+
+  // One request stops it in any phase: the sample, or one of the three passes over its 63,488 texts.
+  for (const int stop_index : {0, 100, 10'000, 100'000, 180'000}) {
+    int call_count = 0;
+    const auto should_stop = [&] { return call_count++ == stop_index; };
+    EXPECT_EQ(choose_pack_dictionary(32, 33, first, german, should_stop).value(), first) << stop_index;
+    EXPECT_EQ(call_count, stop_index + 1);
+  }
+  EXPECT_NE(choose_pack_dictionary(0, 1, nullptr, english, [] { return true; }).value(), nullptr);
 }
 
 TEST_F(TextPackTest, discards_a_pack_whose_row_was_lost_in_a_crash) {
