@@ -1,6 +1,6 @@
 # Bug 1122: the purge of replaced passages blocks a load
 
-It is open. Release 0.3.0 has the pauses and evictions too.
+Release 0.3.0 has the pauses and evictions too.
 
 ## Found by
 
@@ -27,12 +27,18 @@ In one sample of the stacks during a pause, an apply thread of each node was in 
 
 ## Fix
 
-None, and none was tried. The purge could release the mutex while it erases vectors, or between smaller batches. Erasures rely on the same function, so that needs their tests and a review of what the mutex protects.
+Purges and erasures exclude each other by a mutex of their own. A purge takes `maintenance_mutex_` only for the texts, and erases the vectors without it.
+Releasing it between batches was not tried, since one batch can take seconds. These are two runs of 52 s for each build, without a fault, on a busy machine. The first pair ran side by side on one disk.
+
+| Build | Evictions | Writes with a 503 | With a 429 | Slowest small write, s |
+|---|---|---|---|---|
+| Before | In both | 30; 0 | 35; 53 | 10.1; 5.1 |
+| After | None | 0; 0 | 23; 0 | 5.9; 2.5 |
 
 ## Cost
 
-None.
+A load is no longer held back by its purge, so replaced passages can stay on the disk for longer. That was not measured.
 
 ## Tests
 
-None.
+`test_load_continues_while_a_purge_waits_for_the_disk`.

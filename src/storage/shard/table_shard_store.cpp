@@ -193,7 +193,7 @@ class TableShardStore final : public ShardStore, private TrackedStore {
     for (const auto& [space, file] : get_vector_files()) {
       DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file->compact_if_fragmented()));
     }
-    const MutexLock lock(maintenance_mutex_);
+    const MutexLock lock(purge_mutex_);
     const proto::ShardState state = get_state();
     const LogPosition end_position =
         std::exchange(next_purge_end_position_, LogPosition{state.applied_position()} + 1);
@@ -232,12 +232,14 @@ class TableShardStore final : public ShardStore, private TrackedStore {
     if (LogPosition{log_start->value_or(proto::LogStart()).position()} < position) {
       return false;
     }
-    MutexLock lock(maintenance_mutex_);
+    MutexLock purge_lock(purge_mutex_);
     DRIFTLESS_RETURN_IF_ERROR(purge_until(position + 1));
+    MutexLock lock(maintenance_mutex_);
     DRIFTLESS_RETURN_IF_ERROR(
         erase_unreferenced_vectors(tables_, shard_, get_vector_files(), get_last_version() + 1));
     DRIFTLESS_RETURN_IF_ERROR(texts_.schedule_erasure());
     lock.unlock();  // A paced build of a word segment can take long, and a load needs this lock.
+    purge_lock.unlock();
     return words_.schedule_erasure().map([] { return true; });
   }
 
@@ -402,10 +404,12 @@ class TableShardStore final : public ShardStore, private TrackedStore {
   }
 
   // Purges the versions that were superseded below end_position.
-  Status purge_until(LogPosition end_position) EXCLUSIVE_LOCKS_REQUIRED(maintenance_mutex_) {
+  Status purge_until(LogPosition end_position) EXCLUSIVE_LOCKS_REQUIRED(purge_mutex_) {
     Result<std::vector<LogPosition>> positions = list_unpurged_positions(end_position);
     DRIFTLESS_RETURN_IF_ERROR(positions);
+    MutexLock lock(maintenance_mutex_);
     DRIFTLESS_RETURN_IF_ERROR(texts_.spill_blocks(end_position));
+    lock.unlock();
     while (!positions->empty()) {
       DRIFTLESS_RETURN_IF_ERROR(purge_batch(*positions));
     }
@@ -428,7 +432,9 @@ class TableShardStore final : public ShardStore, private TrackedStore {
       }
       batch.remove(Table::kState, key);
     }
+    // That can take seconds, for which a load that awaits a pack must not wait.
     DRIFTLESS_RETURN_IF_ERROR(erase_vectors(tables_, get_vector_files(), versions));
+    const MutexLock lock(maintenance_mutex_);
     DRIFTLESS_RETURN_IF_ERROR(texts_.purge_texts(versions, batch));
     DRIFTLESS_RETURN_IF_ERROR(purge_record_runs(tables_, shard_, std::move(run_versions), batch));
     words_.record_purged_versions(versions);
@@ -447,11 +453,12 @@ class TableShardStore final : public ShardStore, private TrackedStore {
   ChangeCache change_cache_;
   size_t undelayed_bytes_ = 0;  // Of the entries since the last check of the compactions. Only for apply().
 
+  Mutex purge_mutex_;  // Taken before maintenance_mutex_.
   Mutex maintenance_mutex_;
   TextStore texts_{tables_, shard_};
   WordStore words_{tables_, shard_};
-  LogPosition purge_begin_position_ GUARDED_BY(maintenance_mutex_) = LogPosition{};
-  LogPosition next_purge_end_position_ GUARDED_BY(maintenance_mutex_) = LogPosition{};
+  LogPosition purge_begin_position_ GUARDED_BY(purge_mutex_) = LogPosition{};
+  LogPosition next_purge_end_position_ GUARDED_BY(purge_mutex_) = LogPosition{};
 };
 
 }  // namespace
