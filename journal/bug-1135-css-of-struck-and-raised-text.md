@@ -38,3 +38,5 @@ An independent tester (a model) found four inputs whose live text left its sente
 None of 352 public e-mails and templates changed.
 
 A later tester found that the common reset `*[x-apple-data-detectors]` then cancelled every strike. A selector of only an attribute or a state now undoes nothing, and `:link` only the strike of a link.
+
+The price is that `[data-current]{text-decoration:none}` no longer undoes a strike, which the last tester showed. It is listed with bug 1054.

@@ -36,3 +36,5 @@ It is now confirmed by its `version`. `test_context_shows_no_later_version_after
 
 That first replaced the comparison of texts, and the next tester found that a caller whom a wall excludes gets no version. A hit is now confirmed by its version, text and metadata together,
 which `test_hit_without_a_version_is_confirmed_by_its_content` shows. For such a caller, a later version in which all hits are unchanged still passes after a refused first read, and is then the only one on display.
+
+The last tester found that this comparison took `0.0` for a change, because zero is falsy in JavaScript. `test_context_shows_no_later_version_than_the_hits` now has such values.

@@ -33,6 +33,27 @@ They are spread over the fixes of the plain text reader and the splitter: `find_
 (20,711 against 19,434), and no function gained more than 1.2% of the total. The same files also give 2% more passages (68,993 against 67,678), so a load's time grows by 2% more than its rate in passages shows.
 The causes of the other differences are unknown.
 
+## The last build
+
+`ff61365b` ran the suites `documents` and `phrases` alternately with 0.3.0, on the same kind of machine. Only two small fixes followed, of an error path and of a page's script. None of 360 checked answers was wrong.
+
+| | 0.4.0 | 0.3.0 |
+|---|---|---|
+| Node's processor time per mixed search, µs | 535, 540, 585 | 520, 470, 505 |
+| The gateway's, µs | 375, 375, 391 | 383, 346, 382 |
+| p99 at 3,000 searches/s, ms | 9.0, 9.9, 10.5 | 10.0, 7.3, 13.8 |
+| Capacity, searches/s | 5,000, 5,533, 5,395 | 7,129, 5,970, 5,395 |
+| New long document on 4 shards, ms | 14.1, 11.4, 13.3 | 11.9, 13.2, 12.3 |
+| Its amendment, ms | 17.2, 15.5, 15.7 | 15.3, 14.9, 15.3 |
+| New long document on 400 shards, ms | 11.3, 12.9, 11.5 | 13.5, 12.3, 13.1 |
+| Delete of one document, ms | 12.4, 9.5, 7.1 | 19.5, 22.5, 18.8 |
+| Load of 2,000 long files, passages/s | 54,200, 55,382, 62,339 | 58,755, 65,349, 61,010 |
+| Load of 3,000 short files on 400 shards, s | 1.8, 1.6, 1.5 | 1.7, 1.6, 1.5 |
+| Load of 5 million passages, and then until the node is idle, s | 61 + 23, 62 + 23 | 58 + 36, 59 + 34 |
+| Incremental backup, s | 0.45, 0.39, 0.40 | 0.40, 0.32, 0.29 |
+
+The medians again show a search that takes the node 7% longer, and a load of files that is 9% slower. The median capacity is 10% lower, with ranges that touch.
+
 ## Searches alone
 
 `f0a5787c` and 0.3.0 each had two clusters with one shard of 5 million passages. `bench/node/compare_builds.sh time 3000` measured one at a time, on the same cores, in four rounds of 5 s.

@@ -60,7 +60,8 @@ def test_context_shows_no_later_version_than_the_hits(browser, cluster, path):
     write_contracts(cluster.client, {"notice": ["Notice is written.", "The rent is low."]})
     browser.get(f"{cluster.urls[0]}{path}#q=notice&match=notice")
     wait_for_count(browser, "#hits > li", 1)
-    write_contracts(cluster.client, {"notice": ["Notice is written.", "The rent is high."]})
+    texts = ["Notice is written.", "The rent is high."]
+    write_contracts(cluster.client, {"notice": texts}, fees=[0.0, -0.0, 1.0, 10**20], note="0.0")
     press_button(browser, "Show context")
     wait_for_texts(browser, ".neighbors + button", [CHANGED])
     assert read_texts(browser, ".neighbor") == []

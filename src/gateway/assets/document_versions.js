@@ -15,9 +15,12 @@ export class DocumentChangedError extends Error {
 const fetchPage = (documentId, start, limit) =>
   requestOptionalJson(`v1/document?id=${encodeURIComponent(documentId)}&start=${start}&limit=${limit}`);
 
-// The version is null for a caller that a wall excludes. The numbers in a hit's metadata may be their source text.
+// The numbers in a hit's metadata may be their source text.
+const normalizeValue = (value) => String(Number.isNaN(Number(String(value))) ? value : Number(String(value)));
+
+// The version is null for a caller that a wall excludes.
 const describePassage = ({ id, version, text, metadata }) => JSON.stringify([id, String(version), text,
-  Object.keys(metadata).sort().map((field) => [field, [metadata[field]].flat().map((value) => String(Number(String(value)) || value))])]);
+  Object.keys(metadata).sort().map((field) => [field, [metadata[field]].flat().map(normalizeValue)])]);
 
 // A search does not return digests. A read that finds a hit unchanged supplies the digest of the hit's version.
 export class DocumentVersions {

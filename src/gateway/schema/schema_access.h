@@ -31,7 +31,8 @@ Task<std::invoke_result_t<Parse, FilterBinder&>> parse_with_schema(const Gateway
   }
   const Result<SchemaPointer> schema = co_await read_schema(context);
   if (!schema) {
-    co_return result ? tl::unexpected(schema.error()) : tl::unexpected(result.error());
+    // A refusal under the cached schema proves nothing either.
+    co_return tl::unexpected(schema.error());
   }
   if ((*schema)->get_version() == binder.get_schema()->get_version()) {
     co_return result;
