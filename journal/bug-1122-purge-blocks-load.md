@@ -42,3 +42,6 @@ A load is no longer held back by its purge, so replaced passages can stay on the
 ## Tests
 
 `test_load_continues_while_a_purge_waits_for_the_disk`.
+
+An independent tester (a model) then lost nothing in 1.9 million replaced lines with 22 kills and 5 erasures. An erasure still holds the mutex while it looks for unreferenced vectors:
+it paused a load for 1.1 to 6.4 s in five runs on a busy machine, and four batches failed in another.

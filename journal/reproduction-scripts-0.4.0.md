@@ -88,7 +88,7 @@ All 437 scripts ran again on `ff61365b`, on 14 cores of a busy machine. Their ve
 | `leads/floor_update_waits_behind_load_of_shard_0` | Failed twice, with 2.6 s. The known issues list it. |
 | `history/backup_with_redeclared_field_cannot_be_restored` | Its setup takes the new `manifests/template` for a finished backup. It passes once it ignores that object. |
 | `core/bulk_write_times_out_behind_update`, `leads/slow_replica_is_never_evicted` | Each exceeded its time limit beside 13 other scripts, and passed when repeated. |
-| `history/erasure_corrupts_database_of_paused_node` | Its `erase --wait` timed out after 100 s in 4 of 6 runs, which is [bug 1167](bug-1167-erasure-after-a-pause.md). |
+| `history/erasure_corrupts_database_of_paused_node` | Its `erase --wait` timed out once, and it passed when repeated. The same timeout recurs, also on `8841b4e5`, when the calling shell ends during the pause: that ends the stopped node too. None of 29 shortened runs in the foreground had it. |
 
 ## Upgrades from the released binaries
 
