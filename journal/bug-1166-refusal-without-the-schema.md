@@ -23,3 +23,8 @@ An invalid request that uses the schema gets a 503 too while shard 0 is down.
 ## Tests
 
 `test_restarted_gateway_does_not_refuse_a_valid_request_while_shard_0_is_down`.
+
+## What stays open
+
+The next tester found the same mistake after `refresh_schema`, in 4 of 4 runs: within 2 s of a gateway's start, two of three nodes paused for 1.5 s. A search then kept its refusal under the empty cached schema,
+and the line of a file was checked against that schema. A 503 when no shard has answered should fix both. That was not tried.

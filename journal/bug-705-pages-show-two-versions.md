@@ -38,3 +38,5 @@ That first replaced the comparison of texts, and the next tester found that a ca
 which `test_hit_without_a_version_is_confirmed_by_its_content` shows. For such a caller, a later version in which all hits are unchanged still passes after a refused first read, and is then the only one on display.
 
 The last tester found that this comparison took `0.0` for a change, because zero is falsy in JavaScript. `test_context_shows_no_later_version_than_the_hits` now has such values.
+
+It still compares numeric strings as doubles, so without a version it misses a change from `"007"` to `"7"`. Parsing the document's page with `parseExactJson` should fix that, and was not tried.
